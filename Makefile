@@ -25,7 +25,10 @@ test: build-tests
 	ctest --test-dir build --parallel $(JOBS) --output-on-failure
 
 sanitize: all
-lint sanitize fuzz: setup-development
+lint: setup-development
+	tools/lint.sh $(LINT_PATHS)
+
+sanitize fuzz: setup-development
 	tools/$@.sh
 
 bench: build-tests

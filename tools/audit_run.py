@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Records runs on real processes, and checks them against the promises without src/checker.
+"""Records runs on real processes, and checks them against the promises without src/testbed/checker.
 
     tools/audit_run.py all DIR [SCENARIO...]
     tools/audit_run.py random DIR SEED... [--profile PROFILE] [--substations COUNT] [--elastic-clock]

@@ -1,4 +1,4 @@
-"""Writes tests/power/data/short_circuits.json: a grid, and its fault currents according to power-grid-model.
+"""Writes tests/testbed/power/data/short_circuits.json: a grid, and its fault currents according to power-grid-model.
 
 Needs a Python that has power-grid-model, for example from `micromamba create -p ENV -c conda-forge power-grid-model`.
 """
@@ -210,7 +210,7 @@ def main() -> None:
     }
     lines = [json.dumps({**case, "currents_pu": ReferenceNetwork(case).compute_terminal_currents()},
                         separators=(",", ":")) for case in make_cases()]
-    path = Path(__file__).parent.parent / "tests/power/data/short_circuits.json"
+    path = Path(__file__).parent.parent / "tests/testbed/power/data/short_circuits.json"
     path.write_text(json.dumps(header).removesuffix("}") + ', "cases": [\n' + ",\n".join(lines) + "\n]}\n")
 
 

@@ -5,7 +5,7 @@ const LATENCY_ORIGINS = [
   {key: "first_evidence_latency_ms", label: "from the first master with the evidence", color: "accent"},
   {key: "inception_latency_ms", label: "from fault inception", color: "secondary"},
 ];
-// kMissedLatency of src/checker/latency_samples.hpp.
+// kMissedLatency of src/testbed/checker/latency_samples.hpp.
 const MISSED_LATENCY = 1e9;
 const VERDICT_COLORS = {kept: "good", violated: "bad"};
 

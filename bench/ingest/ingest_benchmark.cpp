@@ -7,15 +7,15 @@
 #include <random>
 #include <thread>
 
-#include "master/master.hpp"
-#include "measurement/station_monitor.hpp"
-#include "planner/node_config.hpp"
-#include "replication/deterministic_log_service.hpp"
-#include "replication/memory_log_store.hpp"
-#include "runtime/clock.hpp"
-#include "runtime/receive_ring.hpp"
-#include "runtime/scheduling.hpp"
-#include "runtime/udp_socket.hpp"
+#include "node/master/master.hpp"
+#include "planning/planner/node_config.hpp"
+#include "platform/runtime/clock.hpp"
+#include "platform/runtime/receive_ring.hpp"
+#include "platform/runtime/scheduling.hpp"
+#include "platform/runtime/udp_socket.hpp"
+#include "protection/measurement/station_monitor.hpp"
+#include "protocol/replication/deterministic_log_service.hpp"
+#include "protocol/replication/memory_log_store.hpp"
 #include "testbed/power/virtual_equipment.hpp"
 #include "testbed/scenario/scenario.hpp"
 

@@ -3,10 +3,10 @@
 
 #include <CLI/CLI.hpp>
 
-#include "config/config_file.hpp"
-#include "core/random.hpp"
-#include "replication/log_appender.hpp"
-#include "storage/sqlite_log_store.hpp"
+#include "common/core/random.hpp"
+#include "platform/config/config_file.hpp"
+#include "platform/storage/sqlite_log_store.hpp"
+#include "protocol/replication/log_appender.hpp"
 
 namespace wabp {
 namespace {

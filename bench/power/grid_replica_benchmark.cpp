@@ -1,7 +1,7 @@
 #include <benchmark/benchmark.h>
 #include <ctime>
 
-#include "planner/scenario_plan.hpp"
+#include "planning/planner/scenario_plan.hpp"
 #include "testbed/power/grid_simulator.hpp"
 
 namespace wabp {

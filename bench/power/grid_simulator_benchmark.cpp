@@ -1,6 +1,6 @@
 #include <benchmark/benchmark.h>
 
-#include "planner/scenario_plan.hpp"
+#include "planning/planner/scenario_plan.hpp"
 #include "testbed/power/virtual_equipment.hpp"
 
 namespace wabp {

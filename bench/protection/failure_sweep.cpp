@@ -3,7 +3,7 @@
 #include <fmt/core.h>
 #include <CLI/CLI.hpp>
 
-#include "closed_loop/harness/failure_sweep.hpp"
+#include "protection/closed_loop/harness/failure_sweep.hpp"
 
 namespace wabp {
 namespace {

@@ -2,10 +2,10 @@
 
 #include <benchmark/benchmark.h>
 
-#include "decision/decision_engine.hpp"
-#include "measurement/station_monitor.hpp"
-#include "planner/node_config.hpp"
-#include "planner/scenario_plan.hpp"
+#include "planning/planner/node_config.hpp"
+#include "planning/planner/scenario_plan.hpp"
+#include "protection/decision/decision_engine.hpp"
+#include "protection/measurement/station_monitor.hpp"
 #include "support/sole_master_horizon.hpp"
 #include "testbed/power/virtual_equipment.hpp"
 

@@ -3,10 +3,10 @@
 #include <fmt/core.h>
 #include <CLI/CLI.hpp>
 
-#include "closed_loop/harness/assessment.hpp"
-#include "closed_loop/harness/workloads.hpp"
-#include "core/errors.hpp"
-#include "planner/scenario_plan.hpp"
+#include "common/core/errors.hpp"
+#include "planning/planner/scenario_plan.hpp"
+#include "protection/closed_loop/harness/assessment.hpp"
+#include "protection/closed_loop/harness/workloads.hpp"
 
 namespace wabp {
 namespace {

@@ -1,2 +1,1 @@
-wabp_add_library(protection wabp_core wabp_wire)
-wabp_add_source_directories(protection one_core)
+wabp_add_subdirectories(.)

@@ -1,7 +1,7 @@
-#include "adapters/comtrade/comtrade_reader.hpp"
-#include "adapters/comtrade/replay_source.hpp"
-#include "adapters/test_station.hpp"
-#include "core/errors.hpp"
+#include "common/core/errors.hpp"
+#include "platform/adapters/comtrade/comtrade_reader.hpp"
+#include "platform/adapters/comtrade/replay_source.hpp"
+#include "platform/adapters/test_station.hpp"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace wabp;

@@ -1,6 +1,6 @@
-#include "config/config_validation.hpp"
-#include "config/toml_reader.hpp"
-#include "core/errors.hpp"
+#include "common/core/errors.hpp"
+#include "platform/config/config_validation.hpp"
+#include "platform/config/toml_reader.hpp"
 
 namespace {
 

@@ -2,8 +2,8 @@
 #include <cstdlib>
 #include <vector>
 
-#include "wire/datagram.hpp"
-#include "wire/frame_decoder.hpp"
+#include "common/wire/datagram.hpp"
+#include "common/wire/frame_decoder.hpp"
 
 /// Decodes arbitrary bytes as a datagram, and checks that a message has exactly one encoding.
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {

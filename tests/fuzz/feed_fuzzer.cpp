@@ -1,6 +1,6 @@
-#include "adapters/simulated/feed_datagram.hpp"
-#include "adapters/simulated/feed_receiver.hpp"
-#include "adapters/simulated/simulated_source.hpp"
+#include "platform/adapters/simulated/feed_datagram.hpp"
+#include "platform/adapters/simulated/feed_receiver.hpp"
+#include "platform/adapters/simulated/simulated_source.hpp"
 #include "testbed/feed/replica_status.hpp"
 #include "testbed/feed/sequenced_input.hpp"
 

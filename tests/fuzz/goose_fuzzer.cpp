@@ -1,5 +1,5 @@
-#include "adapters/iec61850/goose_position_source.hpp"
-#include "adapters/test_station.hpp"
+#include "platform/adapters/iec61850/goose_position_source.hpp"
+#include "platform/adapters/test_station.hpp"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace wabp;

@@ -1,9 +1,9 @@
 #include <map>
 #include <sstream>
 
-#include "core/errors.hpp"
-#include "grid/grid_import.hpp"
-#include "planner/assessment/assessment.hpp"
+#include "common/core/errors.hpp"
+#include "planning/grid/grid_import.hpp"
+#include "planning/planner/assessment/assessment.hpp"
 
 // The input is a sequence of files, each of the form "<name>@<text>@".
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {

@@ -1,6 +1,6 @@
-#include "admin/access_control.hpp"
-#include "core/errors.hpp"
-#include "history/text_formats.hpp"
+#include "common/core/errors.hpp"
+#include "operations/admin/access_control.hpp"
+#include "operations/history/text_formats.hpp"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   const std::string text(data, data + size);

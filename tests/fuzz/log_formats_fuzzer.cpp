@@ -1,7 +1,7 @@
-#include "history/log_page.hpp"
-#include "monitor/rollout_directory.hpp"
-#include "replication/log_batch.hpp"
-#include "storage/stored_format.hpp"
+#include "operations/history/log_page.hpp"
+#include "operations/monitor/rollout_directory.hpp"
+#include "platform/storage/stored_format.hpp"
+#include "protocol/replication/log_batch.hpp"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   const wabp::ByteSpan input(data, size);

@@ -1,7 +1,7 @@
-#include "replication/deterministic_log_service.hpp"
-#include "replication/log_batch.hpp"
-#include "replication/log_fixtures.hpp"
-#include "replication/memory_log_store.hpp"
+#include "protocol/replication/deterministic_log_service.hpp"
+#include "protocol/replication/log_batch.hpp"
+#include "protocol/replication/log_fixtures.hpp"
+#include "protocol/replication/memory_log_store.hpp"
 
 namespace wabp {
 namespace {

@@ -1,6 +1,6 @@
-#include "core/errors.hpp"
-#include "grid/link_design.hpp"
-#include "grid/matpower_reader.hpp"
+#include "common/core/errors.hpp"
+#include "planning/grid/link_design.hpp"
+#include "planning/grid/matpower_reader.hpp"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   try {

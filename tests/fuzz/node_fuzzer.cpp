@@ -1,6 +1,6 @@
 #include <cstdlib>
 
-#include "area_harness/area_harness.hpp"
+#include "node/area_harness/area_harness.hpp"
 
 namespace wabp {
 namespace {

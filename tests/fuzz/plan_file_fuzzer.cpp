@@ -1,6 +1,6 @@
-#include "core/errors.hpp"
-#include "planner/assessment/assessment.hpp"
-#include "planner/plan_file.hpp"
+#include "common/core/errors.hpp"
+#include "planning/planner/assessment/assessment.hpp"
+#include "planning/planner/plan_file.hpp"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   try {

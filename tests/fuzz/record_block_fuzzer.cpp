@@ -1,7 +1,7 @@
 #include <algorithm>
 #include <cstdlib>
 
-#include "wire/record_block.hpp"
+#include "common/wire/record_block.hpp"
 
 /// Decodes a tick count and arbitrary bytes as a block, and checks that its records survive another encoding.
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {

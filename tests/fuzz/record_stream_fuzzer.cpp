@@ -1,7 +1,7 @@
-#include "core/errors.hpp"
-#include "record/chunk_assembler.hpp"
-#include "record/record_codec.hpp"
-#include "record/stream_file.hpp"
+#include "common/core/errors.hpp"
+#include "testbed/record/chunk_assembler.hpp"
+#include "testbed/record/record_codec.hpp"
+#include "testbed/record/stream_file.hpp"
 
 /// The input is both a stream file and, because checksums keep a fuzzer out of those, a list of chunks.
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {

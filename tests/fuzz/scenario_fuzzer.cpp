@@ -1,4 +1,4 @@
-#include "core/errors.hpp"
+#include "common/core/errors.hpp"
 #include "testbed/scenario/scenario.hpp"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {

@@ -1,5 +1,5 @@
-#include "adapters/test_station.hpp"
-#include "replacement/snapshot_format.hpp"
+#include "platform/adapters/test_station.hpp"
+#include "platform/replacement/snapshot_format.hpp"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace wabp;

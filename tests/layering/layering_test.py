@@ -5,8 +5,7 @@ import unittest
 from pathlib import Path
 
 SOURCE_DIRECTORY = Path(__file__).resolve().parents[2] / "src"
-SANS_IO_MODULES = {"core", "wire", "timing", "measurement", "protection", "decision", "authority", "control",
-                   "replication", "master", "substation"}
+SANS_IO_GROUPS = {"common", "protection", "protocol", "node"}
 IO_PATTERN = (r"#include <(?:sys/|net|arpa/|spdlog/|unistd|fcntl|poll|fstream|iostream|cstdio|thread|fmt/os).*"
               r"|_clock::now|clock_gettime|random_device")
 MODULE_BY_LIBRARY = {library: str(path.parent.relative_to(SOURCE_DIRECTORY))
@@ -45,20 +44,22 @@ class LayeringTest(unittest.TestCase):
     def test_daemons_do_not_depend_on_the_testbed(self) -> None:
         for daemon in ("apps/master", "apps/substation"):
             with self.subTest(daemon):
-                self.assertEqual(find_dependencies(daemon) & {"testbed", "record", "checker"}, set())
+                self.assertEqual(find_dependencies(daemon) & {"testbed"}, set())
 
     def test_checker_does_not_depend_on_the_fault_rule(self) -> None:
-        self.assertEqual(find_dependencies("checker") & {"protection", "decision", "measurement"}, set())
+        self.assertEqual(find_dependencies("testbed/checker") & {"protection"}, set())
 
     def test_state_machines_do_no_io(self) -> None:
-        for module in sorted(SANS_IO_MODULES):
+        modules = [name for name in MODULE_BY_LIBRARY.values() if name.split("/")[0] in SANS_IO_GROUPS]
+        self.assertGreaterEqual(len(modules), 11)
+        for module in sorted(modules):
             with self.subTest(module):
-                self.assertEqual(find_dependencies(module) - SANS_IO_MODULES, set())
+                self.assertEqual(find_dependencies(module) - SANS_IO_GROUPS, set())
                 self.assertEqual(find_matches(module, "*.?pp", IO_PATTERN), set())
 
     def test_transitive_dependencies_and_io_are_detected(self) -> None:
         self.assertLessEqual({"testbed", "protection"}, find_dependencies("apps/cli/simulation"))
-        self.assertIn("clock_gettime", find_matches("runtime", "*.?pp", IO_PATTERN))
+        self.assertIn("clock_gettime", find_matches("platform/runtime", "*.?pp", IO_PATTERN))
 
 
 if __name__ == "__main__":

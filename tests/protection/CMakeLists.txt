@@ -1,2 +1,1 @@
-find_package(rapidcheck REQUIRED)
-wabp_add_tests(protection wabp_decision wabp_measurement rapidcheck)
+wabp_add_subdirectories(.)

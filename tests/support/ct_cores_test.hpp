@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "closed_loop/harness/ct_cores.hpp"
+#include "protection/closed_loop/harness/ct_cores.hpp"
 #include "support/expected_failure.hpp"
 
 namespace wabp {

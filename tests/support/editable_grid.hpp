@@ -11,7 +11,9 @@ namespace wabp {
 /// A copy of the tables of a grid of 25 substations, which a test changes as a user does.
 class EditableGrid {
  public:
-  static std::filesystem::path get_original_path() { return WABP_SOURCE_DIRECTORY "/tests/planner/data/regional-grid"; }
+  static std::filesystem::path get_original_path() {
+    return WABP_SOURCE_DIRECTORY "/tests/planning/planner/data/regional-grid";
+  }
 
   EditableGrid() { std::filesystem::copy(get_original_path(), get_path()); }
 

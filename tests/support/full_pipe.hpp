@@ -4,7 +4,7 @@
 #include <sys/stat.h>
 #include <filesystem>
 
-#include "runtime/file_descriptor.hpp"
+#include "platform/runtime/file_descriptor.hpp"
 
 namespace wabp {
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "planner/zone_builder.hpp"
+#include "planning/planner/zone_builder.hpp"
 
 namespace wabp {
 

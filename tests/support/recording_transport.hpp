@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "core/node.hpp"
+#include "common/core/node.hpp"
 
 namespace wabp {
 

@@ -1,14 +1,14 @@
 #pragma once
 
-#include "protection/window_tracker.hpp"
+#include "protection/rule/window_tracker.hpp"
 
 namespace wabp {
 
 /// The horizon of a master that has always held authority and is the only node that refuses.
-class SoleMasterHorizon final : public ConflictHorizon {
+class SoleMasterHorizon final : public ConflictBounds {
  public:
   Timestamp get_refusal_bound(const ZoneConfig& /*zone*/, Timestamp /*deadline*/) const override { return {}; }
-  Timestamp get_tenure_start() const override { return {}; }
+  Timestamp get_leader_term_start() const override { return {}; }
   bool may_refuse(const Window& /*window*/) const override { return true; }
 };
 inline const SoleMasterHorizon kSoleMasterHorizon;

@@ -1,8 +1,8 @@
 #pragma once
 
-#include "adapters/test_station.hpp"
-#include "grid/link_design.hpp"
-#include "planner/planner.hpp"
+#include "planning/grid/link_design.hpp"
+#include "planning/planner/planner.hpp"
+#include "platform/adapters/test_station.hpp"
 
 namespace wabp {
 

@@ -1,1 +1,1 @@
-"""An audit of real-process runs that shares no code with src/checker."""
+"""An audit of real-process runs that shares no code with src/testbed/checker."""

@@ -1,4 +1,4 @@
-"""Decodes a record block into the bytes that a log stores for each of its records, independently of src/wire.
+"""Decodes a record block into the bytes that a log stores for each of its records, independently of src/common/wire.
 
 A type is a `struct` format character, an Array, an Optional or an Aggregate. Values are nested lists or None.
 """

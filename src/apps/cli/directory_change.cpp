@@ -2,8 +2,8 @@
 
 #include <fmt/core.h>
 
-#include "core/errors.hpp"
-#include "files/file_writer.hpp"
+#include "common/core/errors.hpp"
+#include "platform/files/file_writer.hpp"
 
 namespace wabp {
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "files/directory_transaction.hpp"
+#include "platform/files/directory_transaction.hpp"
 
 namespace wabp {
 

@@ -3,8 +3,8 @@
 #include <map>
 
 #include "apps/cli/command.hpp"
-#include "core/errors.hpp"
-#include "files/file_writer.hpp"
+#include "common/core/errors.hpp"
+#include "platform/files/file_writer.hpp"
 
 namespace wabp {
 namespace {

@@ -1,12 +1,12 @@
-#include "admin/admin_service.hpp"
 #include "apps/master/watchdog_process.hpp"
-#include "catalog/catalog.hpp"
-#include "config/config_file.hpp"
-#include "master/master.hpp"
-#include "runtime/clock.hpp"
-#include "runtime/daemon.hpp"
-#include "runtime/udp_transport.hpp"
-#include "storage/threaded_log_service.hpp"
+#include "node/master/master.hpp"
+#include "operations/admin/admin_service.hpp"
+#include "platform/catalog/catalog.hpp"
+#include "platform/config/config_file.hpp"
+#include "platform/runtime/clock.hpp"
+#include "platform/runtime/daemon.hpp"
+#include "platform/runtime/udp_transport.hpp"
+#include "platform/storage/threaded_log_service.hpp"
 
 namespace wabp {
 namespace {

@@ -8,12 +8,12 @@
 #include <cstring>
 #include <thread>
 
-#include "authority/watchdog.hpp"
-#include "runtime/address_book.hpp"
-#include "runtime/clock.hpp"
-#include "runtime/scheduling.hpp"
-#include "runtime/udp_socket.hpp"
-#include "wire/endpoint.hpp"
+#include "common/wire/endpoint.hpp"
+#include "platform/runtime/address_book.hpp"
+#include "platform/runtime/clock.hpp"
+#include "platform/runtime/scheduling.hpp"
+#include "platform/runtime/udp_socket.hpp"
+#include "protocol/authority/watchdog.hpp"
 
 namespace wabp {
 namespace {

@@ -3,10 +3,10 @@
 #include <pthread.h>
 #include <span>
 
-#include "authority/watchdog_page.hpp"
-#include "config/daemon_config.hpp"
-#include "core/keys.hpp"
-#include "runtime/file_descriptor.hpp"
+#include "common/core/keys.hpp"
+#include "platform/config/daemon_config.hpp"
+#include "platform/runtime/file_descriptor.hpp"
+#include "protocol/authority/watchdog_page.hpp"
 
 namespace wabp {
 

@@ -4,9 +4,9 @@
 #include <map>
 #include <nlohmann/json_fwd.hpp>
 
-#include "checker/checker.hpp"
-#include "checker/latency_samples.hpp"
 #include "testbed/campaign/campaign_scenarios.hpp"
+#include "testbed/checker/checker.hpp"
+#include "testbed/checker/latency_samples.hpp"
 #include "testbed/zone_moves/zone_move_run.hpp"
 
 namespace wabp {

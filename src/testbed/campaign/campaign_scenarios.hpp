@@ -4,7 +4,7 @@
 #include <cstdint>
 #include <string>
 
-#include "core/enum_names.hpp"
+#include "common/core/enum_names.hpp"
 
 namespace wabp {
 

@@ -1,4 +1,4 @@
-#include "planner/described_json.hpp"
+#include "planning/planner/described_json.hpp"
 #include "testbed/campaign/campaign.hpp"
 
 namespace wabp {

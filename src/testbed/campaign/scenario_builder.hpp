@@ -3,7 +3,7 @@
 #include <toml++/toml.h>
 #include <string>
 
-#include "core/random.hpp"
+#include "common/core/random.hpp"
 #include "testbed/campaign/campaign_scenarios.hpp"
 #include "testbed/scenario/scenario.hpp"
 

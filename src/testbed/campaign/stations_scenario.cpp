@@ -1,6 +1,6 @@
 #include <map>
 
-#include "grid/busbar_finder.hpp"
+#include "planning/grid/busbar_finder.hpp"
 #include "testbed/campaign/campaign_scenarios.hpp"
 #include "testbed/campaign/scenario_builder.hpp"
 #include "testbed/power/circuit.hpp"

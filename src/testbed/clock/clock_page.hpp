@@ -7,7 +7,7 @@
 #include <cstdio>
 #include <cstdlib>
 
-#include "core/time.hpp"
+#include "common/core/time.hpp"
 
 namespace wabp {
 

@@ -4,7 +4,7 @@
 #include <unistd.h>
 #include <fstream>
 
-#include "runtime/clock.hpp"
+#include "platform/runtime/clock.hpp"
 #include "testbed/clock/clock_page.hpp"
 #include "testbed/process/child_process.hpp"
 

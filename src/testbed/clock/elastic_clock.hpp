@@ -2,7 +2,7 @@
 
 #include <filesystem>
 
-#include "core/time.hpp"
+#include "common/core/time.hpp"
 
 namespace wabp {
 

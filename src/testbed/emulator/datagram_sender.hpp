@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "runtime/udp_socket.hpp"
+#include "platform/runtime/udp_socket.hpp"
 
 namespace wabp {
 

@@ -1,7 +1,7 @@
 #include "testbed/emulator/delay_line.hpp"
 
-#include "runtime/clock.hpp"
-#include "wire/datagram.hpp"
+#include "common/wire/datagram.hpp"
+#include "platform/runtime/clock.hpp"
 
 namespace wabp {
 namespace {

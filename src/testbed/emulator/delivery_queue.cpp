@@ -1,6 +1,6 @@
 #include "testbed/emulator/delivery_queue.hpp"
 
-#include "runtime/clock.hpp"
+#include "platform/runtime/clock.hpp"
 
 namespace wabp {
 

@@ -6,7 +6,7 @@
 #include <queue>
 #include <tuple>
 
-#include "core/static_vector.hpp"
+#include "common/core/static_vector.hpp"
 #include "testbed/emulator/datagram_sender.hpp"
 #include "testbed/emulator/emulator_messages.hpp"
 

@@ -2,10 +2,10 @@
 
 #include <variant>
 
-#include "record/traffic_changes.hpp"
-#include "record/traffic_recorder.hpp"
-#include "runtime/socket_address.hpp"
+#include "platform/runtime/socket_address.hpp"
 #include "testbed/process/lateness_recorder.hpp"
+#include "testbed/record/traffic_changes.hpp"
+#include "testbed/record/traffic_recorder.hpp"
 #include "testbed/scenario/decision_trigger.hpp"
 
 namespace wabp {

@@ -1,8 +1,8 @@
 #include "testbed/emulator/emulator_shard.hpp"
 
-#include "runtime/clock.hpp"
+#include "common/wire/datagram.hpp"
+#include "platform/runtime/clock.hpp"
 #include "testbed/emulator/delay_line.hpp"
-#include "wire/datagram.hpp"
 
 namespace wabp {
 namespace {

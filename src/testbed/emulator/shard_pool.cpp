@@ -3,7 +3,7 @@
 #include <set>
 #include <thread>
 
-#include "runtime/clock.hpp"
+#include "platform/runtime/clock.hpp"
 
 namespace wabp {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "wire/codec.hpp"
+#include "common/wire/codec.hpp"
 
 namespace wabp {
 namespace {

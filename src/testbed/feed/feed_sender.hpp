@@ -4,7 +4,7 @@
 #include <optional>
 #include <vector>
 
-#include "adapters/simulated/feed_datagram.hpp"
+#include "platform/adapters/simulated/feed_datagram.hpp"
 
 namespace wabp {
 

@@ -3,8 +3,8 @@
 #include <deque>
 #include <map>
 
-#include "runtime/clock.hpp"
-#include "runtime/pollable.hpp"
+#include "platform/runtime/clock.hpp"
+#include "platform/runtime/pollable.hpp"
 #include "testbed/feed/feed_sender.hpp"
 #include "testbed/feed/replica_status.hpp"
 #include "testbed/feed/sequenced_input.hpp"

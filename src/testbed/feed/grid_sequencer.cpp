@@ -1,6 +1,6 @@
 #include "testbed/feed/grid_sequencer.hpp"
 
-#include "wire/codec.hpp"
+#include "common/wire/codec.hpp"
 
 namespace wabp {
 namespace {

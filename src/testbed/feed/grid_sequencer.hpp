@@ -4,8 +4,8 @@
 #include <map>
 #include <set>
 
-#include "adapters/simulated/feed_datagram.hpp"
-#include "runtime/pollable.hpp"
+#include "platform/adapters/simulated/feed_datagram.hpp"
+#include "platform/runtime/pollable.hpp"
 #include "testbed/feed/replica_monitor.hpp"
 #include "testbed/feed/sequenced_input.hpp"
 

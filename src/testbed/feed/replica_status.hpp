@@ -3,8 +3,8 @@
 #include <array>
 #include <optional>
 
-#include "core/identifiers.hpp"
-#include "core/time.hpp"
+#include "common/core/identifiers.hpp"
+#include "common/core/time.hpp"
 
 namespace wabp {
 

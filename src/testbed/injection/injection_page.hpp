@@ -2,7 +2,7 @@
 
 #include <csignal>
 
-#include "core/node.hpp"
+#include "common/core/node.hpp"
 #include "testbed/injection/published_value.hpp"
 #include "testbed/scenario/testbed.hpp"
 

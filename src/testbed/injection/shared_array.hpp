@@ -4,7 +4,7 @@
 #include <memory>
 #include <span>
 
-#include "runtime/file_descriptor.hpp"
+#include "platform/runtime/file_descriptor.hpp"
 
 namespace wabp {
 

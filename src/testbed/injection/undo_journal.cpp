@@ -6,7 +6,7 @@
 #include <fstream>
 #include <vector>
 
-#include "runtime/file_descriptor.hpp"
+#include "platform/runtime/file_descriptor.hpp"
 
 namespace wabp {
 namespace {

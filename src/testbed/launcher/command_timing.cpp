@@ -3,7 +3,7 @@
 #include <fmt/core.h>
 #include <nlohmann/json.hpp>
 
-#include "files/file_writer.hpp"
+#include "platform/files/file_writer.hpp"
 #include "testbed/emulator/emulator_shard.hpp"
 #include "testbed/output/output_directory.hpp"
 

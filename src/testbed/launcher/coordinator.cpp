@@ -3,14 +3,14 @@
 #include <fmt/format.h>
 #include <random>
 
-#include "record/run_directory.hpp"
-#include "runtime/clock.hpp"
+#include "platform/runtime/clock.hpp"
+#include "protocol/timing/clock_monitor.hpp"
 #include "testbed/launcher/grid_client.hpp"
 #include "testbed/launcher/host_connections.hpp"
 #include "testbed/launcher/host_layout.hpp"
 #include "testbed/launcher/scenario_operator.hpp"
+#include "testbed/record/run_directory.hpp"
 #include "testbed/scenario/scenario_executor.hpp"
-#include "timing/clock_monitor.hpp"
 
 namespace wabp {
 namespace {

@@ -3,8 +3,8 @@
 #include <fmt/core.h>
 #include <random>
 
-#include "core/errors.hpp"
-#include "runtime/clock.hpp"
+#include "common/core/errors.hpp"
+#include "platform/runtime/clock.hpp"
 
 namespace wabp {
 namespace {

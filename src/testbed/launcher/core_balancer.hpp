@@ -4,7 +4,7 @@
 #include <thread>
 #include <vector>
 
-#include "core/time.hpp"
+#include "common/core/time.hpp"
 #include "testbed/launcher/host_load.hpp"
 
 namespace wabp {

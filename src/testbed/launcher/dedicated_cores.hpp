@@ -2,8 +2,8 @@
 
 #include <set>
 
-#include "config/daemon_config.hpp"
-#include "planner/plan.hpp"
+#include "planning/planner/plan.hpp"
+#include "platform/config/daemon_config.hpp"
 
 namespace wabp {
 

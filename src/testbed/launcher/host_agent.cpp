@@ -3,9 +3,8 @@
 #include <fmt/core.h>
 #include <csignal>
 
-#include "core/errors.hpp"
-#include "record/run_directory.hpp"
-#include "runtime/clock.hpp"
+#include "common/core/errors.hpp"
+#include "platform/runtime/clock.hpp"
 #include "testbed/clock/elastic_clock.hpp"
 #include "testbed/launcher/core_balancer.hpp"
 #include "testbed/launcher/grid_processes.hpp"
@@ -19,6 +18,7 @@
 #include "testbed/launcher/stall_monitor.hpp"
 #include "testbed/launcher/startup_monitor.hpp"
 #include "testbed/launcher/udp_probe.hpp"
+#include "testbed/record/run_directory.hpp"
 
 namespace wabp {
 namespace {

@@ -4,7 +4,7 @@
 #include <algorithm>
 #include <random>
 
-#include "runtime/clock.hpp"
+#include "platform/runtime/clock.hpp"
 #include "testbed/launcher/host_layout.hpp"
 
 namespace wabp {

@@ -3,9 +3,9 @@
 #include <fmt/core.h>
 #include <fstream>
 
-#include "files/file_writer.hpp"
-#include "planner/deployment.hpp"
-#include "record/stream_file.hpp"
+#include "planning/planner/deployment.hpp"
+#include "platform/files/file_writer.hpp"
+#include "testbed/record/stream_file.hpp"
 
 namespace wabp {
 namespace {

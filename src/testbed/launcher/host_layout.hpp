@@ -1,7 +1,7 @@
 #pragma once
 
-#include "record/host_failures.hpp"
 #include "testbed/launcher/placement.hpp"
+#include "testbed/record/host_failures.hpp"
 
 namespace wabp {
 

@@ -3,7 +3,7 @@
 #include <sys/types.h>
 #include <optional>
 
-#include "core/time.hpp"
+#include "common/core/time.hpp"
 
 namespace wabp {
 

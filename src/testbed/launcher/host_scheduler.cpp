@@ -4,8 +4,8 @@
 #include <algorithm>
 #include <random>
 
-#include "runtime/clock.hpp"
-#include "runtime/scheduling.hpp"
+#include "platform/runtime/clock.hpp"
+#include "platform/runtime/scheduling.hpp"
 
 namespace wabp {
 namespace {

@@ -5,8 +5,8 @@
 #include <boost/tokenizer.hpp>
 #include <sstream>
 
-#include "core/errors.hpp"
-#include "grid/input_file.hpp"
+#include "common/core/errors.hpp"
+#include "planning/grid/input_file.hpp"
 
 namespace wabp {
 namespace {

@@ -4,8 +4,8 @@
 #include <set>
 #include <vector>
 
-#include "core/enum_names.hpp"
-#include "runtime/socket_address.hpp"
+#include "common/core/enum_names.hpp"
+#include "platform/runtime/socket_address.hpp"
 
 namespace wabp {
 

@@ -7,11 +7,10 @@
 #include <algorithm>
 #include <csignal>
 
-#include "core/errors.hpp"
-#include "planner/plan_file.hpp"
-#include "record/run_directory.hpp"
-#include "runtime/clock.hpp"
-#include "runtime/udp_socket.hpp"
+#include "common/core/errors.hpp"
+#include "planning/planner/plan_file.hpp"
+#include "platform/runtime/clock.hpp"
+#include "platform/runtime/udp_socket.hpp"
 #include "testbed/launcher/command_timing.hpp"
 #include "testbed/launcher/coordinator.hpp"
 #include "testbed/launcher/coordinator_link.hpp"
@@ -22,6 +21,7 @@
 #include "testbed/launcher/receive_ring_selection.hpp"
 #include "testbed/output/output_directory.hpp"
 #include "testbed/process/worker_process.hpp"
+#include "testbed/record/run_directory.hpp"
 
 namespace wabp {
 namespace {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "checker/checker.hpp"
+#include "testbed/checker/checker.hpp"
 #include "testbed/scenario/scenario.hpp"
 
 namespace wabp {

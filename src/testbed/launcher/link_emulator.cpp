@@ -2,12 +2,12 @@
 
 #include <fmt/core.h>
 
-#include "record/run_directory.hpp"
-#include "runtime/clock.hpp"
+#include "platform/runtime/clock.hpp"
 #include "testbed/emulator/delay_line.hpp"
 #include "testbed/emulator/shard_pool.hpp"
 #include "testbed/launcher/control_messages.hpp"
 #include "testbed/launcher/shard_plan.hpp"
+#include "testbed/record/run_directory.hpp"
 
 namespace wabp {
 namespace {

@@ -1,7 +1,7 @@
 #include "testbed/launcher/node_deployment.hpp"
 
-#include "planner/deployment.hpp"
-#include "planner/node_config.hpp"
+#include "planning/planner/deployment.hpp"
+#include "planning/planner/node_config.hpp"
 #include "testbed/emulator/emulator_shard.hpp"
 #include "testbed/launcher/process_bus_setup.hpp"
 #include "testbed/process_bus/switchyard.hpp"

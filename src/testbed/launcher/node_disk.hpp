@@ -1,6 +1,6 @@
 #pragma once
 
-#include "record/node_log.hpp"
+#include "testbed/record/node_log.hpp"
 #include "testbed/scenario/scenario.hpp"
 
 namespace wabp {

@@ -6,8 +6,8 @@
 #include <csignal>
 #include <fstream>
 
-#include "planner/deployment.hpp"
-#include "runtime/clock.hpp"
+#include "planning/planner/deployment.hpp"
+#include "platform/runtime/clock.hpp"
 
 namespace wabp {
 namespace {

@@ -5,7 +5,7 @@
 #include <functional>
 #include <map>
 
-#include "core/errors.hpp"
+#include "common/core/errors.hpp"
 
 namespace wabp {
 namespace {

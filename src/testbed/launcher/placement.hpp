@@ -1,6 +1,6 @@
 #pragma once
 
-#include "planner/plan.hpp"
+#include "planning/planner/plan.hpp"
 #include "testbed/launcher/hosts_file.hpp"
 
 namespace wabp {

@@ -2,8 +2,8 @@
 
 #include <fmt/core.h>
 
-#include "core/errors.hpp"
-#include "planner/node_config.hpp"
+#include "common/core/errors.hpp"
+#include "planning/planner/node_config.hpp"
 #include "testbed/process_bus/switchyard.hpp"
 
 namespace wabp {

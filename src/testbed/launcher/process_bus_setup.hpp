@@ -1,6 +1,6 @@
 #pragma once
 
-#include "config/equipment_config.hpp"
+#include "platform/config/equipment_config.hpp"
 #include "testbed/launcher/run_setup.hpp"
 #include "testbed/process/child_process.hpp"
 

@@ -2,8 +2,8 @@
 
 #include <fmt/core.h>
 
-#include "core/errors.hpp"
-#include "runtime/receive_ring.hpp"
+#include "common/core/errors.hpp"
+#include "platform/runtime/receive_ring.hpp"
 #include "testbed/clock/elastic_clock.hpp"
 
 namespace wabp {

@@ -2,7 +2,7 @@
 
 #include <fmt/core.h>
 
-#include "planner/deployment.hpp"
+#include "planning/planner/deployment.hpp"
 #include "testbed/launcher/host_files.hpp"
 #include "testbed/launcher/host_layout.hpp"
 #include "testbed/recording/clock_step_detector.hpp"

@@ -3,7 +3,7 @@
 #include <fmt/core.h>
 #include <boost/container_hash/hash.hpp>
 
-#include "record/record_codec.hpp"
+#include "testbed/record/record_codec.hpp"
 
 namespace wabp {
 

@@ -2,10 +2,10 @@
 
 #include <fmt/core.h>
 
-#include "config/config_file.hpp"
-#include "monitor/order_client.hpp"
-#include "planner/deployment.hpp"
-#include "runtime/clock.hpp"
+#include "operations/monitor/order_client.hpp"
+#include "planning/planner/deployment.hpp"
+#include "platform/config/config_file.hpp"
+#include "platform/runtime/clock.hpp"
 #include "testbed/scenario/target_resolver.hpp"
 
 namespace wabp {

@@ -2,8 +2,8 @@
 
 #include <fmt/core.h>
 
-#include "adapters/simulated/simulated_source.hpp"
-#include "runtime/clock.hpp"
+#include "platform/adapters/simulated/simulated_source.hpp"
+#include "platform/runtime/clock.hpp"
 
 namespace wabp {
 namespace {

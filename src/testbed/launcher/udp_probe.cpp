@@ -1,9 +1,9 @@
 #include "testbed/launcher/udp_probe.hpp"
 
-#include "core/random.hpp"
-#include "planner/path_model.hpp"
-#include "runtime/clock.hpp"
-#include "wire/codec.hpp"
+#include "common/core/random.hpp"
+#include "common/wire/codec.hpp"
+#include "planning/planner/path_model.hpp"
+#include "platform/runtime/clock.hpp"
 
 namespace wabp {
 namespace {

@@ -3,7 +3,7 @@
 #include <bitset>
 #include <map>
 
-#include "runtime/udp_socket.hpp"
+#include "platform/runtime/udp_socket.hpp"
 #include "testbed/launcher/control_messages.hpp"
 #include "testbed/launcher/run_setup.hpp"
 #include "testbed/process/control_channel.hpp"

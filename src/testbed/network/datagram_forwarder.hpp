@@ -3,8 +3,8 @@
 #include <functional>
 #include <memory>
 
-#include "record/traffic_recorder.hpp"
 #include "testbed/network/shared_queues.hpp"
+#include "testbed/record/traffic_recorder.hpp"
 
 namespace wabp {
 

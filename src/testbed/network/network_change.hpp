@@ -4,11 +4,11 @@
 #include <optional>
 #include <vector>
 
-#include "core/enum_names.hpp"
-#include "core/identifiers.hpp"
-#include "core/network_index.hpp"
-#include "core/time.hpp"
-#include "grid/communication_graph.hpp"
+#include "common/core/enum_names.hpp"
+#include "common/core/identifiers.hpp"
+#include "common/core/network_index.hpp"
+#include "common/core/time.hpp"
+#include "planning/grid/communication_graph.hpp"
 
 namespace wabp {
 

@@ -3,11 +3,11 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <vector>
 
-#include "core/random.hpp"
-#include "planner/path_model.hpp"
-#include "planner/storm_traffic.hpp"
-#include "record/traffic_record.hpp"
+#include "common/core/random.hpp"
+#include "planning/planner/path_model.hpp"
+#include "planning/planner/storm_traffic.hpp"
 #include "testbed/network/network_change.hpp"
+#include "testbed/record/traffic_record.hpp"
 
 namespace wabp {
 

@@ -2,8 +2,8 @@
 
 #include <memory>
 
-#include "core/network_index.hpp"
-#include "core/node.hpp"
+#include "common/core/network_index.hpp"
+#include "common/core/node.hpp"
 
 namespace wabp {
 

@@ -8,8 +8,8 @@
 #include <fstream>
 #include <vector>
 
-#include "core/errors.hpp"
-#include "files/directory_transaction.hpp"
+#include "common/core/errors.hpp"
+#include "platform/files/directory_transaction.hpp"
 
 namespace wabp {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <filesystem>
 
-#include "runtime/file_descriptor.hpp"
+#include "platform/runtime/file_descriptor.hpp"
 
 namespace wabp {
 

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "core/static_vector.hpp"
-#include "grid/grid_model.hpp"
+#include "common/core/static_vector.hpp"
+#include "planning/grid/grid_model.hpp"
 #include "testbed/power/sparse_ldu.hpp"
 
 namespace wabp {

@@ -2,8 +2,8 @@
 
 #include <string_view>
 
-#include "planner/plan.hpp"
-#include "record/node_breaker_model.hpp"
+#include "planning/planner/plan.hpp"
+#include "testbed/record/node_breaker_model.hpp"
 
 namespace wabp {
 

@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "grid/grid_model.hpp"
+#include "planning/grid/grid_model.hpp"
 
 namespace wabp {
 

@@ -5,7 +5,7 @@
 #include <optional>
 #include <vector>
 
-#include "core/random.hpp"
+#include "common/core/random.hpp"
 #include "testbed/power/circuit.hpp"
 #include "testbed/power/grid_events.hpp"
 

@@ -6,9 +6,9 @@
 #include <string_view>
 #include <variant>
 
-#include "core/enum_names.hpp"
-#include "core/identifiers.hpp"
-#include "core/time.hpp"
+#include "common/core/enum_names.hpp"
+#include "common/core/identifiers.hpp"
+#include "common/core/time.hpp"
 
 namespace wabp {
 

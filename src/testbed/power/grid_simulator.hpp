@@ -5,10 +5,10 @@
 #include <string_view>
 #include <vector>
 
-#include "adapters/simulated/station_update.hpp"
-#include "planner/plan.hpp"
-#include "record/grid_record.hpp"
+#include "planning/planner/plan.hpp"
+#include "platform/adapters/simulated/station_update.hpp"
 #include "testbed/power/grid_events.hpp"
+#include "testbed/record/grid_record.hpp"
 
 namespace wabp {
 

@@ -3,7 +3,7 @@
 #include <array>
 #include <vector>
 
-#include "core/phasor_math.hpp"
+#include "common/core/phasor_math.hpp"
 #include "testbed/power/grid_events.hpp"
 #include "testbed/power/operating_point.hpp"
 #include "testbed/power/sequence_network.hpp"

@@ -3,7 +3,7 @@
 #include <optional>
 #include <vector>
 
-#include "planner/plan.hpp"
+#include "planning/planner/plan.hpp"
 #include "testbed/power/branch_model.hpp"
 
 namespace wabp {

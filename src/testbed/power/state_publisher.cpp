@@ -4,8 +4,8 @@
 #include <algorithm>
 #include <map>
 
-#include "core/errors.hpp"
-#include "core/phasor_math.hpp"
+#include "common/core/errors.hpp"
+#include "common/core/phasor_math.hpp"
 
 namespace wabp {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "grid/sort_unique.hpp"
+#include "planning/grid/sort_unique.hpp"
 
 namespace wabp {
 namespace {

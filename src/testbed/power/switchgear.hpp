@@ -2,11 +2,11 @@
 
 #include <vector>
 
-#include "core/random.hpp"
-#include "record/grid_record.hpp"
+#include "common/core/random.hpp"
 #include "testbed/power/circuit.hpp"
 #include "testbed/power/network_solver.hpp"
 #include "testbed/power/timeline.hpp"
+#include "testbed/record/grid_record.hpp"
 
 namespace wabp {
 

@@ -3,7 +3,7 @@
 #include <functional>
 #include <map>
 
-#include "core/time.hpp"
+#include "common/core/time.hpp"
 
 namespace wabp {
 

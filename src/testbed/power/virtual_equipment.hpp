@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "adapters/simulated/simulated_source.hpp"
+#include "platform/adapters/simulated/simulated_source.hpp"
 #include "testbed/power/grid_simulator.hpp"
 
 namespace wabp {

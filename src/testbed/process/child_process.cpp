@@ -11,7 +11,7 @@
 #include <csignal>
 #include <cstring>
 
-#include "runtime/file_descriptor.hpp"
+#include "platform/runtime/file_descriptor.hpp"
 
 namespace wabp {
 namespace {

@@ -3,7 +3,7 @@
 #include <netinet/tcp.h>
 #include <sys/socket.h>
 
-#include "runtime/clock.hpp"
+#include "platform/runtime/clock.hpp"
 
 namespace wabp {
 namespace {

@@ -4,9 +4,9 @@
 #include <boost/mp11/algorithm.hpp>
 #include <variant>
 
-#include "record/record_codec.hpp"
-#include "runtime/file_descriptor.hpp"
-#include "runtime/socket_address.hpp"
+#include "platform/runtime/file_descriptor.hpp"
+#include "platform/runtime/socket_address.hpp"
+#include "testbed/record/record_codec.hpp"
 
 namespace wabp {
 

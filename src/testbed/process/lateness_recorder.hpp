@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "record/run_record.hpp"
+#include "testbed/record/run_record.hpp"
 
 namespace wabp {
 

@@ -5,7 +5,7 @@
 #include <atomic>
 #include <cstring>
 
-#include "runtime/clock.hpp"
+#include "platform/runtime/clock.hpp"
 
 /// Marks the definition of a function that replaces the C library's.
 #define WABP_INTERPOSED extern "C" [[gnu::visibility("default")]]

@@ -5,8 +5,8 @@
 #include <numbers>
 #include <thread>
 
-#include "adapters/iec61850/sampled_values.hpp"
-#include "runtime/clock.hpp"
+#include "platform/adapters/iec61850/sampled_values.hpp"
+#include "platform/runtime/clock.hpp"
 
 namespace wabp {
 namespace {

@@ -1,8 +1,8 @@
 #pragma once
 
-#include "adapters/iec61850/goose.hpp"
-#include "adapters/iec61850/packet_socket.hpp"
-#include "adapters/simulated/simulated_equipment.hpp"
+#include "platform/adapters/iec61850/goose.hpp"
+#include "platform/adapters/iec61850/packet_socket.hpp"
+#include "platform/adapters/simulated/simulated_equipment.hpp"
 #include "testbed/process_bus/virtual_links.hpp"
 
 namespace wabp {

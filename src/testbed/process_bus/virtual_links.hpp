@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "runtime/file_descriptor.hpp"
+#include "platform/runtime/file_descriptor.hpp"
 
 namespace wabp {
 

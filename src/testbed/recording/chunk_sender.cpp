@@ -1,6 +1,6 @@
 #include "testbed/recording/chunk_sender.hpp"
 
-#include "runtime/clock.hpp"
+#include "platform/runtime/clock.hpp"
 
 namespace wabp {
 

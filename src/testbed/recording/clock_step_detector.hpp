@@ -1,6 +1,6 @@
 #pragma once
 
-#include "runtime/clock.hpp"
+#include "platform/runtime/clock.hpp"
 
 namespace wabp {
 

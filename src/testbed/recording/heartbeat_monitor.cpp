@@ -1,6 +1,6 @@
 #include "testbed/recording/heartbeat_monitor.hpp"
 
-#include "wire/codec.hpp"
+#include "common/wire/codec.hpp"
 
 namespace wabp {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <map>
 
-#include "record/record_chunk.hpp"
-#include "runtime/udp_socket.hpp"
+#include "platform/runtime/udp_socket.hpp"
+#include "testbed/record/record_chunk.hpp"
 
 namespace wabp {
 

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "record/stream_file.hpp"
+#include "testbed/record/stream_file.hpp"
 #include "testbed/recording/chunk_sender.hpp"
 #include "testbed/recording/log_follower.hpp"
 

@@ -2,7 +2,7 @@
 
 #include <zlib.h>
 
-#include "storage/sqlite_log_store.hpp"
+#include "platform/storage/sqlite_log_store.hpp"
 
 namespace wabp {
 

@@ -2,8 +2,8 @@
 
 #include <filesystem>
 
-#include "record/record_chunk.hpp"
-#include "replication/log_store.hpp"
+#include "protocol/replication/log_store.hpp"
+#include "testbed/record/record_chunk.hpp"
 
 namespace wabp {
 

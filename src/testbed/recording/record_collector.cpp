@@ -1,6 +1,6 @@
 #include "testbed/recording/record_collector.hpp"
 
-#include "runtime/clock.hpp"
+#include "platform/runtime/clock.hpp"
 
 namespace wabp {
 namespace {

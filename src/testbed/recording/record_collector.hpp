@@ -1,8 +1,8 @@
 #pragma once
 
-#include "record/record_chunk.hpp"
-#include "record/stream_file.hpp"
 #include "testbed/process/channel_server.hpp"
+#include "testbed/record/record_chunk.hpp"
+#include "testbed/record/stream_file.hpp"
 #include "testbed/recording/collector_protocol.hpp"
 
 namespace wabp {

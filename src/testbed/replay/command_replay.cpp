@@ -1,7 +1,7 @@
 #include "testbed/replay/command_replay.hpp"
 
-#include "protection/fault_rule.hpp"
-#include "protection/persistence.hpp"
+#include "protection/rule/fault_rule.hpp"
+#include "protection/rule/persistence.hpp"
 
 namespace wabp {
 namespace {

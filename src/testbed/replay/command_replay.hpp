@@ -3,8 +3,8 @@
 #include <deque>
 #include <map>
 
-#include "decision/decision_engine.hpp"
-#include "substation/persistence_interlock.hpp"
+#include "node/substation/persistence_interlock.hpp"
+#include "protection/decision/decision_engine.hpp"
 
 namespace wabp {
 

@@ -3,7 +3,7 @@
 #include <fmt/core.h>
 #include <array>
 
-#include "config/toml_reader.hpp"
+#include "platform/config/toml_reader.hpp"
 
 namespace wabp {
 

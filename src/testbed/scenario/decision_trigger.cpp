@@ -1,6 +1,6 @@
 #include "testbed/scenario/decision_trigger.hpp"
 
-#include "wire/datagram.hpp"
+#include "common/wire/datagram.hpp"
 
 namespace wabp {
 namespace {

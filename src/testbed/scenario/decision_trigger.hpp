@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "core/node.hpp"
+#include "common/core/node.hpp"
 #include "testbed/network/network_change.hpp"
 
 namespace wabp {

@@ -6,7 +6,7 @@
 #include <map>
 #include <set>
 
-#include "core/errors.hpp"
+#include "common/core/errors.hpp"
 #include "testbed/scenario/bounded_keys.hpp"
 
 namespace wabp {

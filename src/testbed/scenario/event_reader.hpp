@@ -1,6 +1,6 @@
 #pragma once
 
-#include "config/toml_reader.hpp"
+#include "platform/config/toml_reader.hpp"
 #include "testbed/scenario/scenario.hpp"
 
 namespace wabp {

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "planner/path_model.hpp"
+#include "planning/planner/path_model.hpp"
 #include "testbed/scenario/target_resolver.hpp"
 
 namespace wabp {

@@ -3,8 +3,8 @@
 #include <fmt/core.h>
 #include <algorithm>
 
-#include "core/errors.hpp"
-#include "planner/zone_settings.hpp"
+#include "common/core/errors.hpp"
+#include "planning/planner/zone_settings.hpp"
 #include "testbed/power/element_index.hpp"
 
 namespace wabp {

@@ -6,10 +6,10 @@
 #include <variant>
 #include <vector>
 
-#include "planner/scenario_plan.hpp"
-#include "record/run_record.hpp"
+#include "planning/planner/scenario_plan.hpp"
 #include "testbed/network/network_change.hpp"
 #include "testbed/power/grid_events.hpp"
+#include "testbed/record/run_record.hpp"
 #include "testbed/scenario/decision_trigger.hpp"
 
 // docs/scenarios.md describes the file format.

@@ -1,4 +1,4 @@
-#include "grid/grid_draft.hpp"
+#include "planning/grid/grid_draft.hpp"
 #include "testbed/scenario/bounded_keys.hpp"
 #include "testbed/scenario/event_reader.hpp"
 

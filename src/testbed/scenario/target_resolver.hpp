@@ -2,7 +2,7 @@
 
 #include <stdexcept>
 
-#include "core/random.hpp"
+#include "common/core/random.hpp"
 #include "testbed/scenario/node_controller.hpp"
 
 namespace wabp {

@@ -1,7 +1,7 @@
 #include <map>
 
-#include "planner/node_config.hpp"
-#include "planner/path_model.hpp"
+#include "planning/planner/node_config.hpp"
+#include "planning/planner/path_model.hpp"
 #include "testbed/power/circuit.hpp"
 #include "testbed/scenario/scenario.hpp"
 

@@ -5,7 +5,7 @@
 #include <queue>
 #include <vector>
 
-#include "core/node.hpp"
+#include "common/core/node.hpp"
 
 namespace wabp {
 

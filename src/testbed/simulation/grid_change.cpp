@@ -2,9 +2,9 @@
 
 #include <fmt/core.h>
 
-#include "core/random.hpp"
-#include "planner/plan_assembly.hpp"
-#include "planner/revision/plan_revision.hpp"
+#include "common/core/random.hpp"
+#include "planning/planner/plan_assembly.hpp"
+#include "planning/planner/revision/plan_revision.hpp"
 
 namespace wabp {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "planner/deployment.hpp"
+#include "planning/planner/deployment.hpp"
 
 namespace wabp {
 

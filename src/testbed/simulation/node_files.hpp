@@ -1,7 +1,7 @@
 #pragma once
 
-#include "config/config_file.hpp"
-#include "planner/plan.hpp"
+#include "planning/planner/plan.hpp"
+#include "platform/config/config_file.hpp"
 
 namespace wabp {
 

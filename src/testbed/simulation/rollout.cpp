@@ -2,8 +2,8 @@
 
 #include <map>
 
-#include "planner/node_config.hpp"
-#include "planner/revision/rollout_order.hpp"
+#include "planning/planner/node_config.hpp"
+#include "planning/planner/revision/rollout_order.hpp"
 
 namespace wabp {
 namespace {

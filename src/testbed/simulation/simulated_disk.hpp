@@ -2,8 +2,8 @@
 
 #include <vector>
 
-#include "record/node_log.hpp"
-#include "replication/memory_log_store.hpp"
+#include "protocol/replication/memory_log_store.hpp"
+#include "testbed/record/node_log.hpp"
 #include "testbed/scenario/scenario.hpp"
 
 namespace wabp {

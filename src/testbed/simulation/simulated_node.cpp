@@ -1,9 +1,9 @@
 #include "testbed/simulation/simulated_node.hpp"
 
-#include "catalog/catalog.hpp"
-#include "master/master.hpp"
-#include "replacement/snapshot_adaptation.hpp"
-#include "substation/substation.hpp"
+#include "node/master/master.hpp"
+#include "node/substation/substation.hpp"
+#include "platform/catalog/catalog.hpp"
+#include "platform/replacement/snapshot_adaptation.hpp"
 
 namespace wabp {
 namespace {

@@ -3,10 +3,10 @@
 #include <memory>
 #include <variant>
 
-#include "adapters/simulated/fourier_filter.hpp"
-#include "adapters/simulated/simulated_source.hpp"
-#include "replacement/recording_source.hpp"
-#include "replication/deterministic_log_service.hpp"
+#include "platform/adapters/simulated/fourier_filter.hpp"
+#include "platform/adapters/simulated/simulated_source.hpp"
+#include "platform/replacement/recording_source.hpp"
+#include "protocol/replication/deterministic_log_service.hpp"
 #include "testbed/scenario/testbed.hpp"
 #include "testbed/simulation/datagram_queue.hpp"
 #include "testbed/simulation/node_files.hpp"

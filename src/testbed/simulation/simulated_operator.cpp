@@ -1,6 +1,6 @@
 #include "testbed/simulation/simulated_operator.hpp"
 
-#include "master/master.hpp"
+#include "node/master/master.hpp"
 
 namespace wabp {
 namespace {

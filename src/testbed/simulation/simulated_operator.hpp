@@ -3,8 +3,8 @@
 #include <list>
 #include <map>
 
-#include "control/order_signature.hpp"
-#include "master/master_status.hpp"
+#include "node/master/master_status.hpp"
+#include "protocol/orders/order_signature.hpp"
 #include "testbed/simulation/simulated_node.hpp"
 
 namespace wabp {

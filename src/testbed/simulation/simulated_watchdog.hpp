@@ -2,9 +2,9 @@
 
 #include <deque>
 
-#include "authority/watchdog.hpp"
+#include "common/wire/endpoint.hpp"
+#include "protocol/authority/watchdog.hpp"
 #include "testbed/simulation/node_environment.hpp"
-#include "wire/endpoint.hpp"
 
 namespace wabp {
 

@@ -3,10 +3,10 @@
 #include <fmt/core.h>
 #include <map>
 
-#include "planner/node_config.hpp"
-#include "record/traffic_recorder.hpp"
+#include "planning/planner/node_config.hpp"
 #include "testbed/network/flood.hpp"
 #include "testbed/power/virtual_equipment.hpp"
+#include "testbed/record/traffic_recorder.hpp"
 #include "testbed/scenario/scenario_executor.hpp"
 #include "testbed/simulation/rollout.hpp"
 #include "testbed/simulation/simulated_operator.hpp"

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "replication/memory_log_store.hpp"
+#include "protocol/replication/memory_log_store.hpp"
 #include "testbed/scenario/scenario.hpp"
 
 namespace wabp {

@@ -1,9 +1,9 @@
 #include "testbed/simulation/simulation_output.hpp"
 
-#include "planner/deployment.hpp"
-#include "planner/plan_file.hpp"
-#include "record/run_directory.hpp"
-#include "storage/log_directory.hpp"
+#include "planning/planner/deployment.hpp"
+#include "planning/planner/plan_file.hpp"
+#include "platform/storage/log_directory.hpp"
+#include "testbed/record/run_directory.hpp"
 
 namespace wabp {
 

@@ -3,8 +3,8 @@
 #include <bit>
 #include <vector>
 
-#include "core/identifiers.hpp"
-#include "core/time.hpp"
+#include "common/core/identifiers.hpp"
+#include "common/core/time.hpp"
 
 namespace wabp {
 

@@ -1,6 +1,6 @@
 #include "testbed/zone_moves/changing_deployment.hpp"
 
-#include "master/master.hpp"
+#include "node/master/master.hpp"
 
 namespace wabp {
 namespace {

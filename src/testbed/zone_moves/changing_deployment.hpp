@@ -2,8 +2,8 @@
 
 #include <map>
 
-#include "control/order_confirmation.hpp"
-#include "master/master_status.hpp"
+#include "node/master/master_status.hpp"
+#include "protocol/orders/order_confirmation.hpp"
 #include "testbed/network/network_model.hpp"
 #include "testbed/power/virtual_equipment.hpp"
 #include "testbed/simulation/simulated_node.hpp"

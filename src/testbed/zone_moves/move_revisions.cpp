@@ -1,7 +1,7 @@
 #include "testbed/zone_moves/move_revisions.hpp"
 
-#include "planner/plan_assembly.hpp"
-#include "planner/revision/zone_ownership.hpp"
+#include "planning/planner/plan_assembly.hpp"
+#include "planning/planner/revision/zone_ownership.hpp"
 
 namespace wabp {
 namespace {

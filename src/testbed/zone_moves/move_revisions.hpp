@@ -1,7 +1,7 @@
 #pragma once
 
-#include "core/random.hpp"
-#include "planner/plan.hpp"
+#include "common/core/random.hpp"
+#include "planning/planner/plan.hpp"
 
 namespace wabp {
 

@@ -1,6 +1,6 @@
 #include "testbed/zone_moves/racing_operator.hpp"
 
-#include "control/order_table.hpp"
+#include "protocol/orders/order_table.hpp"
 #include "testbed/simulation/simulated_operator.hpp"
 
 namespace wabp {

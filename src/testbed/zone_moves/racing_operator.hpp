@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "control/rollout_state.hpp"
+#include "protocol/orders/rollout_state.hpp"
 #include "testbed/zone_moves/changing_deployment.hpp"
 
 namespace wabp {

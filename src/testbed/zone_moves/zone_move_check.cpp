@@ -2,8 +2,8 @@
 
 #include <fmt/core.h>
 
-#include "admin/status_json.hpp"
-#include "control/order_table.hpp"
+#include "operations/admin/status_json.hpp"
+#include "protocol/orders/order_table.hpp"
 
 namespace wabp {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <fmt/core.h>
 
-#include "control/rollout_procedure.hpp"
-#include "planner/revision/zone_ownership.hpp"
+#include "planning/planner/revision/zone_ownership.hpp"
+#include "protocol/orders/rollout_procedure.hpp"
 #include "testbed/simulation/simulated_operator.hpp"
 #include "testbed/zone_moves/move_revisions.hpp"
 #include "testbed/zone_moves/zone_move_check.hpp"

@@ -5,9 +5,9 @@
 #include <tuple>
 #include <utility>
 
-#include "core/errors.hpp"
-#include "protection/differential.hpp"
-#include "protection/faulted_phases.hpp"
+#include "common/core/errors.hpp"
+#include "protection/rule/differential.hpp"
+#include "protection/rule/faulted_phases.hpp"
 
 namespace wabp {
 
@@ -18,7 +18,7 @@ AreaReplay::AreaReplay(const MasterConfig& master, const std::vector<RecordedSta
       record_start_(stations.front().get_record_start()),
       now_(first_tick),
       engine_(std::make_unique<DecisionEngine>(master, first_tick, static_cast<DecisionListener&>(*this),
-                                               static_cast<ConflictHorizon&>(*this))),
+                                               static_cast<ConflictBounds&>(*this))),
       commands_(master.area.timing, round_trip) {
   monitors_.reserve(stations.size());
   for (const RecordedStation& station : stations) {

@@ -11,7 +11,7 @@
 namespace wabp {
 
 /// The substations' monitors and interlocks and one master's decision engine, in virtual time and without a network.
-class AreaReplay final : private DecisionListener, private ConflictHorizon {
+class AreaReplay final : private DecisionListener, private ConflictBounds {
  public:
   /// `master` and `stations` must outlive the replay.
   AreaReplay(const MasterConfig& master, const std::vector<RecordedStation>& stations, Tick first_tick,
@@ -32,7 +32,7 @@ class AreaReplay final : private DecisionListener, private ConflictHorizon {
   void on_refusal(const Refusal& refusal) override;
   // There is no other master.
   Timestamp get_refusal_bound(const ZoneConfig& /*zone*/, Timestamp /*time*/) const override { return {}; }
-  Timestamp get_tenure_start() const override { return {}; }
+  Timestamp get_leader_term_start() const override { return {}; }
   bool may_refuse(const Window& /*window*/) const override { return true; }
 
   void start_failure_timers();

@@ -1,6 +1,6 @@
 #include "clock_supervision.hpp"
 
-#include "timing/clock_monitor.hpp"
+#include "protocol/timing/clock_monitor.hpp"
 
 namespace wabp {
 namespace {

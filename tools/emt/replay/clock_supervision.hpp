@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "core/config.hpp"
+#include "common/core/config.hpp"
 
 namespace wabp {
 

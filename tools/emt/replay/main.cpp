@@ -7,7 +7,7 @@
 #include <numeric>
 
 #include "area_replay.hpp"
-#include "config/config_file.hpp"
+#include "platform/config/config_file.hpp"
 
 namespace wabp {
 namespace {

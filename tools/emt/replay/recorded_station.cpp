@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <random>
 
-#include "adapters/comtrade/comtrade_reader.hpp"
-#include "adapters/comtrade/replay_source.hpp"
-#include "config/config_file.hpp"
+#include "platform/adapters/comtrade/comtrade_reader.hpp"
+#include "platform/adapters/comtrade/replay_source.hpp"
+#include "platform/config/config_file.hpp"
 #include "stream_reception.hpp"
 
 namespace wabp {

@@ -4,10 +4,10 @@
 #include <string>
 #include <vector>
 
-#include "adapters/comtrade/comtrade_record.hpp"
 #include "clock_supervision.hpp"
-#include "config/daemon_config.hpp"
-#include "core/measurement.hpp"
+#include "common/core/measurement.hpp"
+#include "platform/adapters/comtrade/comtrade_record.hpp"
+#include "platform/config/daemon_config.hpp"
 
 namespace wabp {
 

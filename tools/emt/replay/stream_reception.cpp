@@ -2,8 +2,8 @@
 
 #include <random>
 
-#include "adapters/iec61850/ethernet_frame.hpp"
-#include "adapters/iec61850/sampled_values_source.hpp"
+#include "platform/adapters/iec61850/ethernet_frame.hpp"
+#include "platform/adapters/iec61850/sampled_values_source.hpp"
 
 namespace wabp {
 namespace {

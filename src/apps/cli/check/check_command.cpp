@@ -1,10 +1,10 @@
 #include <fmt/core.h>
 
 #include "apps/cli/command.hpp"
-#include "checker/checker.hpp"
-#include "checker/zone_trace.hpp"
-#include "record/run_directory.hpp"
+#include "testbed/checker/checker.hpp"
+#include "testbed/checker/zone_trace.hpp"
 #include "testbed/output/output_directory.hpp"
+#include "testbed/record/run_directory.hpp"
 
 namespace wabp {
 namespace {

@@ -2,7 +2,7 @@
 #include <thread>
 
 #include "apps/cli/command.hpp"
-#include "runtime/clock.hpp"
+#include "platform/runtime/clock.hpp"
 
 namespace wabp {
 namespace {

@@ -3,9 +3,9 @@
 #include <cmath>
 #include <memory>
 
-#include "adapters/comtrade/comtrade_reader.hpp"
-#include "adapters/comtrade/comtrade_writer.hpp"
 #include "apps/cli/command.hpp"
+#include "platform/adapters/comtrade/comtrade_reader.hpp"
+#include "platform/adapters/comtrade/comtrade_writer.hpp"
 
 namespace wabp {
 namespace {

@@ -1,6 +1,6 @@
 #include "apps/cli/monitoring/common_options.hpp"
-#include "history/audit_trail.hpp"
-#include "monitor/text_output.hpp"
+#include "operations/history/audit_trail.hpp"
+#include "operations/monitor/text_output.hpp"
 
 namespace wabp {
 namespace {

@@ -3,8 +3,8 @@
 #include <fmt/core.h>
 
 #include "apps/cli/command.hpp"
-#include "history/text_formats.hpp"
-#include "monitor/master_discovery.hpp"
+#include "operations/history/text_formats.hpp"
+#include "operations/monitor/master_discovery.hpp"
 
 namespace wabp {
 

@@ -1,8 +1,8 @@
 #include "apps/cli/monitoring/common_options.hpp"
-#include "core/errors.hpp"
-#include "history/text_formats.hpp"
-#include "history/zone_selection.hpp"
-#include "monitor/text_output.hpp"
+#include "common/core/errors.hpp"
+#include "operations/history/text_formats.hpp"
+#include "operations/history/zone_selection.hpp"
+#include "operations/monitor/text_output.hpp"
 
 namespace wabp {
 namespace {

@@ -1,10 +1,10 @@
-#include "adapters/comtrade/comtrade_writer.hpp"
 #include "apps/cli/monitoring/common_options.hpp"
-#include "core/errors.hpp"
-#include "history/text_formats.hpp"
-#include "monitor/text_output.hpp"
-#include "monitor/trace_export.hpp"
-#include "planner/plan_file.hpp"
+#include "common/core/errors.hpp"
+#include "operations/history/text_formats.hpp"
+#include "operations/monitor/text_output.hpp"
+#include "operations/monitor/trace_export.hpp"
+#include "planning/planner/plan_file.hpp"
+#include "platform/adapters/comtrade/comtrade_writer.hpp"
 
 namespace wabp {
 namespace {

@@ -1,7 +1,7 @@
 #include "apps/cli/command.hpp"
-#include "config/config_file.hpp"
-#include "config/toml_writer.hpp"
-#include "core/errors.hpp"
+#include "common/core/errors.hpp"
+#include "platform/config/config_file.hpp"
+#include "platform/config/toml_writer.hpp"
 
 namespace wabp {
 namespace {

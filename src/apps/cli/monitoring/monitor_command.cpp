@@ -1,8 +1,8 @@
 #include <csignal>
 
-#include "admin/http_server.hpp"
 #include "apps/cli/monitoring/common_options.hpp"
-#include "monitor/deployment_monitor.hpp"
+#include "operations/admin/http_server.hpp"
+#include "operations/monitor/deployment_monitor.hpp"
 
 namespace wabp {
 namespace {

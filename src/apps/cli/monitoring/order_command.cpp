@@ -1,9 +1,9 @@
 #include "apps/cli/monitoring/common_options.hpp"
-#include "config/config_file.hpp"
-#include "core/errors.hpp"
-#include "monitor/order_distribution.hpp"
-#include "monitor/rollout_directory.hpp"
-#include "runtime/clock.hpp"
+#include "common/core/errors.hpp"
+#include "operations/monitor/order_distribution.hpp"
+#include "operations/monitor/rollout_directory.hpp"
+#include "platform/config/config_file.hpp"
+#include "platform/runtime/clock.hpp"
 
 namespace wabp {
 namespace {

@@ -1,11 +1,11 @@
 #include "apps/cli/monitoring/common_options.hpp"
-#include "config/config_file.hpp"
-#include "control/rollout_procedure.hpp"
-#include "core/errors.hpp"
-#include "monitor/order_continuity.hpp"
-#include "monitor/order_migration.hpp"
-#include "monitor/rollout_directory.hpp"
-#include "planner/deployment.hpp"
+#include "common/core/errors.hpp"
+#include "operations/monitor/order_continuity.hpp"
+#include "operations/monitor/order_migration.hpp"
+#include "operations/monitor/rollout_directory.hpp"
+#include "planning/planner/deployment.hpp"
+#include "platform/config/config_file.hpp"
+#include "protocol/orders/rollout_procedure.hpp"
 
 namespace wabp {
 namespace {

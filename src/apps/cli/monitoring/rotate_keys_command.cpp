@@ -2,7 +2,7 @@
 
 #include "apps/cli/command.hpp"
 #include "apps/cli/directory_change.hpp"
-#include "monitor/key_rotation.hpp"
+#include "operations/monitor/key_rotation.hpp"
 
 namespace wabp {
 namespace {

@@ -1,7 +1,7 @@
 #include "apps/cli/monitoring/common_options.hpp"
-#include "core/errors.hpp"
-#include "monitor/substation_files.hpp"
-#include "monitor/text_output.hpp"
+#include "common/core/errors.hpp"
+#include "operations/monitor/substation_files.hpp"
+#include "operations/monitor/text_output.hpp"
 
 namespace wabp {
 namespace {

@@ -1,8 +1,8 @@
 #include <fmt/core.h>
 
 #include "apps/cli/command.hpp"
-#include "runtime/file_descriptor.hpp"
-#include "runtime/scheduling.hpp"
+#include "platform/runtime/file_descriptor.hpp"
+#include "platform/runtime/scheduling.hpp"
 #include "testbed/clock/elastic_clock.hpp"
 #include "testbed/launcher/host_load.hpp"
 #include "testbed/launcher/host_scheduler.hpp"

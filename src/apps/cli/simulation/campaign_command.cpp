@@ -2,9 +2,9 @@
 #include <nlohmann/json.hpp>
 
 #include "apps/cli/command.hpp"
-#include "core/errors.hpp"
-#include "files/file_writer.hpp"
-#include "runtime/scheduling.hpp"
+#include "common/core/errors.hpp"
+#include "platform/files/file_writer.hpp"
+#include "platform/runtime/scheduling.hpp"
 #include "testbed/campaign/campaign.hpp"
 
 namespace wabp {

@@ -1,5 +1,5 @@
 #include "apps/cli/command.hpp"
-#include "checker/checker.hpp"
+#include "testbed/checker/checker.hpp"
 #include "testbed/output/output_directory.hpp"
 #include "testbed/simulation/simulation.hpp"
 #include "testbed/simulation/simulation_output.hpp"

@@ -7,9 +7,9 @@
 #include <span>
 #include <thread>
 
-#include "runtime/clock.hpp"
-#include "runtime/file_descriptor.hpp"
-#include "runtime/scheduling.hpp"
+#include "platform/runtime/clock.hpp"
+#include "platform/runtime/file_descriptor.hpp"
+#include "platform/runtime/scheduling.hpp"
 #include "testbed/clock/clock_page.hpp"
 #include "testbed/process/child_process.hpp"
 

@@ -2,7 +2,7 @@
 #include <sys/epoll.h>
 #include <sys/socket.h>
 
-#include "runtime/clock.hpp"
+#include "platform/runtime/clock.hpp"
 #include "testbed/injection/preload/interposition.hpp"
 
 namespace wabp {

@@ -1,0 +1,419 @@
+#include "node/master/master.hpp"
+
+#include "common/core/overloaded.hpp"
+#include "protocol/replication/log_alarms.hpp"
+
+namespace wabp {
+namespace {
+
+/// A master whose oldest unread datagram is older than this stops bidding.
+constexpr Duration kMaxBacklog = 3ms;
+/// Longest time for which a heartbeat's confirmation waits for the disk.
+constexpr Duration kMaxSyncWait = 1s;
+/// Few sends at a time keep the decision thread free for frames.
+constexpr int kHeartbeatsPerCall = 2;
+
+}  // namespace
+
+Master::Master(const MasterConfig& config, const KeyRing& keys, Transport& transport, LogService& log,
+               const ClockReading& start)
+    : config_(config),
+      peer_(get_peer_master(config.area, config.id)),
+      transport_(transport),
+      log_(log),
+      endpoint_(config.id, keys, transport, start.time),
+      authenticator_(config.id, keys),
+      load_shedder_(config.area.timing),
+      clock_monitor_(config.area, config.area.substations.size() + config.area.tie_substations.size(), start,
+                     ClockRole::master),
+      authority_(config.area, config.id, authenticator_, endpoint_, start.time),
+      detours_(peer_, endpoint_, authority_),
+      links_(config, endpoint_, clock_monitor_),
+      orders_(config, links_, endpoint_, detours_, log, start.time),
+      refusals_(config, links_, endpoint_, log, start),
+      coverage_(config, links_, log),
+      engine_(config, start.time, *this, refusals_),
+      trace_recorder_(config_.zones, log),
+      dispatcher_(config, endpoint_, authority_, links_, engine_, blocks_, orders_, detours_, log),
+      order_dispatcher_(config, orders_, links_, authority_, endpoint_, log, clock_monitor_),
+      cache_warmer_(config.area.timing, refusals_, authority_),
+      now_(start.time) {}
+
+void Master::update_clock(const ClockReading& clock) {
+  now_ = clock.time;
+  refusals_.set_clock(clock);
+  if (clock_monitor_.detect_fault(clock)) {
+    endpoint_.on_clock_step(clock_monitor_.get_last_step());
+    authority_.on_clock_fault(now_);
+    dispatcher_.on_clock_fault();
+    engine_.on_clock_fault(now_);
+    links_.on_clock_fault();
+    refusals_.on_clock_fault();
+    if (std::chrono::abs(clock_monitor_.get_last_step()) > kMaxBridgedStep) {
+      discard_records();
+      links_.end_frame_runs();
+      coverage_.on_clock_step(clock_monitor_);
+      reported_until_ = checkpoint_time_ = durable_until_ = {};
+    }
+  }
+  authority_.set_clock_uncertainty(clock_monitor_.get_uncertainty());
+  const Tick last_disturbance = std::max(engine_.get_last_disturbance_tick(), engine_.get_last_fault_tick());
+  authority_.renew_watchdog_lease(now_, to_tick(now_ - config_.area.timing.window_length) < last_disturbance);
+}
+
+void Master::on_datagram(ByteSpan datagram, Timestamp received_at, const ClockReading& clock, NetworkIndex network) {
+  update_clock(clock);
+  // The socket's queue can hold datagrams from before a backward step, which this one then follows.
+  if (received_at + kMaxBridgedStep < std::exchange(last_received_at_, received_at)) {
+    discard_records();
+  }
+  if (load_shedder_.should_shed(datagram, received_at, clock)) {
+    endpoint_.reject_datagram(DropCause::overload, received_at);
+    return;
+  }
+  const std::optional<Envelope> envelope = endpoint_.accept_datagram(datagram, received_at);
+  if (envelope || endpoint_.get_last_drop_cause() == DropCause::second_copy) {
+    networks_.on_datagram(datagram, network, received_at);
+  }
+  if (!envelope) {
+    on_dropped_datagram(datagram, received_at);
+    return;
+  }
+  authority_.on_datagram(received_at, now_);
+  if (const std::optional<std::size_t> link_index = links_.find_index(envelope->sender)) {
+    clock_monitor_.on_datagram(*link_index, *envelope);
+    dispatch_substation_messages(datagram, *envelope, *link_index);
+  } else if (envelope->sender == peer_) {
+    dispatch_peer_messages(datagram, *envelope);
+  } else {
+    endpoint_.count_drop(DropCause::foreign);
+  }
+}
+
+template <class T>
+bool Master::on_common_message(const Envelope& envelope, const T& message) {
+  if constexpr (AlternativeOf<T, AuthorityMessage>) {
+    if (message.area == config_.area.id) {
+      authority_.on_message(envelope, message, now_);
+      return true;
+    }
+  } else if constexpr (AlternativeOf<T, ReplicationMessage>) {
+    log_.on_message(envelope.sender, message);
+    if constexpr (std::is_same_v<T, LogConfirmation>) {
+      if (envelope.sender == peer_) {
+        coverage_.on_peer_confirmation(message.incarnation, envelope.received_at);
+      }
+    }
+    return true;
+  } else if constexpr (std::is_same_v<T, AuditCopy>) {
+    if (envelope.sender == peer_) {
+      order_dispatcher_.on_audit_copy(peer_, message, now_);
+      return true;
+    }
+  } else if constexpr (std::is_same_v<T, AuditReceipt>) {
+    order_dispatcher_.on_audit_receipt(envelope.sender, message);
+    return true;
+  } else if constexpr (std::is_same_v<T, OrderSync>) {
+    orders_.on_message(envelope.sender, message, now_);
+    return true;
+  }
+  return false;
+}
+
+void Master::on_dropped_datagram(ByteSpan datagram, Timestamp received_at) {
+  // A stale datagram is authentic.
+  const std::optional<DatagramHeader> header = decode_header(datagram);
+  if (!header || endpoint_.get_last_drop_cause() != DropCause::stale) {
+    return;
+  }
+  if (header->sender != peer_) {
+    clock_monitor_.on_stale_heartbeat(received_at - header->sent_at);
+    return;
+  }
+  // A peer whose clock has yet to step may know the highest epoch.
+  endpoint_.dispatch_messages(datagram, [&]<class T>(const T& message) {
+    if constexpr (std::is_same_v<T, EpochReport>) {
+      return on_common_message({.sender = peer_}, message);
+    }
+    return true;
+  });
+}
+
+void Master::dispatch_substation_messages(ByteSpan datagram, const Envelope& envelope, std::size_t link_index) {
+  std::optional<Epoch> reported_epoch;
+  const auto on_frame_message = [&](const Frame& frame) {
+    on_frame(envelope, link_index, frame);
+    reported_epoch = frame.epoch;
+    return true;
+  };
+  const auto on_heartbeat = [&](const SubstationHeartbeat& heartbeat) {
+    links_.on_heartbeat(link_index, heartbeat, envelope);
+    authority_.on_epoch_knowledge(envelope.sender, heartbeat.epoch_knowledge);
+    dry_runs_.on_result(link_index, heartbeat.dry_run, envelope);
+    authority_.set_config_mismatch(envelope.sender, links_.has_config_mismatch(link_index));
+    if (!heartbeat.alarms.contains(Alarm::clock_fault)) {
+      coverage_.on_quiet_interval(link_index, heartbeat.quiet_interval);
+    }
+    // After a start, masters and substations all distrust their clocks.
+    const bool is_reference = !heartbeat.alarms.contains(Alarm::clock_fault) || !clock_monitor_.is_good();
+    clock_monitor_.on_peer_report(link_index, is_reference ? heartbeat.inbound_delay : std::nullopt);
+    order_dispatcher_.on_heartbeat(envelope.sender, link_index, now_);
+    return true;
+  };
+  const auto on_test_result = [&](const TripTestResult& result) {
+    order_dispatcher_.on_test_result(envelope.sender, link_index, result, now_);
+    return true;
+  };
+  const auto on_probe = [&](const PathProbe&) {
+    links_.on_path_probe(link_index);
+    return true;
+  };
+  endpoint_.dispatch_messages(
+      datagram, Overloaded{on_frame_message, on_heartbeat, on_probe, on_test_result,
+                           [&](const Acknowledgement& message) { return on_acknowledgement(envelope, message); },
+                           [&](const auto& message) { return on_common_message(envelope, message); }});
+  if (reported_epoch) {
+    authority_.on_frame(envelope, *reported_epoch);
+  }
+}
+
+void Master::dispatch_peer_messages(ByteSpan datagram, const Envelope& envelope) {
+  const auto on_evidence = [&](const ForwardedEvidence& evidence) {
+    on_forwarded_evidence(evidence, envelope.received_at);
+    return true;
+  };
+  const auto on_notice = [&](const RefusalNotice& notice) {
+    refusals_.on_notice(envelope, notice);
+    dry_runs_.on_peer_datagram(envelope);
+    return true;
+  };
+  const auto on_forwarded_acknowledgement = [&](const Acknowledgement& acknowledgement) {
+    dispatcher_.on_acknowledgement(acknowledgement);
+    return true;
+  };
+  endpoint_.dispatch_messages(datagram,
+                              Overloaded{on_evidence, on_notice, on_forwarded_acknowledgement,
+                                         [&](const RelayRequest& request) { return on_relay_request(request); },
+                                         [&](const auto& message) { return on_common_message(envelope, message); }});
+}
+
+void Master::on_frame(const Envelope& envelope, std::size_t link_index, const Frame& frame) {
+  // The blocks come first, because a record may complete a decision whose command needs them.
+  for (const RecordBlock& block : frame.blocks) {
+    blocks_.add_block(envelope.sender, frame.tick, block);
+  }
+  const bool is_valid = frame_decoder_.decode_frame(frame, [&](Tick tick, std::span<const TaggedRecord> records) {
+    engine_.on_records(envelope.sender, tick, records, envelope.received_at);
+    if (is_plausible_tick(tick, envelope.received_at)) {
+      frame_count_ += links_.on_records(link_index, tick, records, envelope.received_at) ? 1 : 0;
+      trace_recorder_.add_records(envelope.sender, tick, records);
+    }
+  });
+  if (!is_valid) {
+    endpoint_.reject_datagram(DropCause::malformed, envelope.received_at);
+  }
+}
+
+void Master::on_forwarded_evidence(const ForwardedEvidence& evidence, Timestamp received_at) {
+  StaticVector<TaggedRecord, kMaxFrameBlocks> records;
+  for (const RecordBlock& block : evidence.blocks) {
+    const std::optional<TerminalRecord> record = decode_record(block);
+    if (!record) {
+      endpoint_.reject_datagram(DropCause::malformed, received_at);
+      return;
+    }
+    records.push_back({*record});
+    blocks_.add_block(std::nullopt, evidence.tick, block);
+  }
+  engine_.on_records(std::nullopt, evidence.tick, as_span(records), received_at);
+}
+
+void Master::discard_records() {
+  engine_.discard_records();
+  blocks_.discard_blocks();
+}
+
+bool Master::on_acknowledgement(const Envelope& envelope, const Acknowledgement& acknowledgement) {
+  if (acknowledgement.result.substation != envelope.sender) {
+    return false;
+  }
+  if (dispatcher_.on_acknowledgement(acknowledgement)) {
+    endpoint_.send_message(peer_, acknowledgement, now_);
+  }
+  return true;
+}
+
+bool Master::on_relay_request(const RelayRequest& request) {
+  const std::optional<DatagramHeader> header = decode_header(as_span(request.datagram));
+  if (!header || header->sender != peer_ || !links_.find_index(header->receiver)) {
+    return false;
+  }
+  if (dispatcher_.may_relay(as_span(request.datagram), header->receiver)) {
+    transport_.send_datagram(header->receiver, as_span(request.datagram), TrafficClass::urgent);
+  }
+  return true;
+}
+
+void Master::on_decision(const ZoneConfig& zone, const Window& window, const Evidence& evidence,
+                         Timestamp evidence_at) {
+  authority_.on_decision(now_);
+  refusals_.on_decision(zone.id, evidence.tick);
+  dispatcher_.dispatch_decision(zone, window, evidence, evidence_at, now_);
+  trace_recorder_.request_trace(zone, window, evidence.tick + kTraceMargin);
+  cache_warmer_.on_decision(zone, evidence);
+}
+
+void Master::on_refusal(const Refusal& refusal) {
+  refusal_count_ += refusal.reason == RefusalReason::cleared_by_main ? 0 : 1;
+  const auto zone = std::ranges::find(config_.zones, refusal.window.zone, &ZoneConfig::id);
+  trace_recorder_.request_trace(
+      *zone, refusal.window, get_window_close_time(refusal.window, zone->settings, config_.area.timing) - kTraceMargin);
+  links_.on_sole_report(*zone, refusal.window);
+  refusals_.submit_refusal(refusal);
+}
+
+void Master::on_timer(const ClockReading& clock, Timestamp drained_until) {
+  update_clock(clock);
+  clock_monitor_.set_holder_missing(!clock_monitor_.is_good() && links_.is_holder_unheard());
+  load_shedder_.on_timer(clock, drained_until);
+  authority_.on_timer(now_,
+                      clock_monitor_.is_good() && now_ - drained_until <= kMaxBacklog && !orders_.is_catching_up(now_));
+  dispatcher_.on_timer(now_, drained_until);
+  process_refusals(drained_until);
+  coverage_.on_timer(clock, reported_until_, engine_.get_last_disturbance_tick(),
+                     clock_monitor_.is_approximately_right(), authority_);
+  send_heartbeats();
+  trace_recorder_.on_timer(drained_until);
+  process_log();
+  orders_.on_timer(now_);
+  order_dispatcher_.on_timer(now_);
+  cache_warmer_.on_timer(clock, drained_until);
+}
+
+void Master::process_refusals(Timestamp drained_until) {
+  refusals_.set_held_epoch(authority_.get_held_epoch(now_));
+  engine_.on_timer(drained_until, clock_monitor_.is_good());
+  refusals_.log_due_refusals();
+  if (refusals_.is_notice_due()) {
+    refusals_.send_notice(engine_, clock_monitor_.is_good());
+    reported_until_ = std::min(to_tick(drained_until), refusals_.get_earliest_unlogged_start(engine_));
+    update_durable_time();
+  }
+}
+
+void Master::update_durable_time() {
+  if (const LogStatus log_status = log_.get_status(); log_status.synced_count >= checkpoint_entry_count_) {
+    durable_until_ = std::exchange(checkpoint_time_, reported_until_);
+    checkpoint_entry_count_ = log_status.appended_count;
+  }
+}
+
+void Master::process_log() {
+  log_.set_clock_state(clock_monitor_.is_good());
+  if (clock_monitor_.is_good()) {
+    log_.record_catalog_use(config_.id, now_);
+  }
+  if (const std::optional<Epoch> epoch = authority_.get_held_epoch(now_); epoch && *epoch != logged_epoch_) {
+    logged_epoch_ = *epoch;
+    log_.append_entry(EpochEntry{.node = config_.id, .area = config_.area.id, .epoch = *epoch, .time = now_});
+  }
+  log_.on_timer(now_, endpoint_);
+  while (const auto* entry = std::get_if<OrderEntry>(log_.read_replayed_entry())) {
+    orders_.replay_order(entry->signed_order);
+  }
+  // This follows the replay, for whose end a starting master waits, so that its first epoch exceeds the stored one.
+  authority_.on_epoch_knowledge(config_.id, {log_.store_epoch(config_.area.id, authority_.get_highest_epoch())});
+}
+
+void Master::send_heartbeats() {
+  const bool was_streaming = now_ < stream_until_;
+  stream_until_ = to_tick(engine_.get_last_fault_tick() + config_.area.timing.stream_hold);
+  if (!was_streaming && now_ < stream_until_) {
+    links_.expedite_heartbeats();
+  }
+  if (now_ < links_.get_next_send_time()) {
+    return;
+  }
+  // Substations must not refuse every disturbance because this master's disk has stopped.
+  const bool is_report_durable = reported_until_ - durable_until_ < kMaxSyncWait;
+  for (int count = 0; count < kHeartbeatsPerCall; ++count) {
+    MasterHeartbeat heartbeat{.holds_authority = authority_.get_held_epoch(now_).has_value(),
+                              .is_clock_good = clock_monitor_.is_good(),
+                              .stream_until = stream_until_,
+                              .reported_until = is_report_durable ? durable_until_ : reported_until_,
+                              .epoch_lead = authority_.get_epoch_lead()};
+    const std::size_t link_index = links_.fill_next_heartbeat(heartbeat, is_report_durable, now_);
+    engine_.for_each_open_end(links_.get_substation(link_index), [&](TerminalId terminal) {
+      if (heartbeat.open_ends.size() < heartbeat.open_ends.capacity()) {
+        heartbeat.open_ends.push_back(terminal);
+      }
+    });
+    dry_runs_.send_heartbeat(link_index, heartbeat, now_);
+    links_.send_due_path_probe(link_index, now_);
+  }
+}
+
+Timestamp Master::get_next_deadline() const {
+  return std::min(
+      {now_ + 1ms, authority_.get_next_deadline(), dispatcher_.get_next_deadline(), links_.get_next_deadline()});
+}
+
+void Master::fill_status(MasterStatus& status) const {
+  status.time = now_;
+  status.clock_error = clock_monitor_.estimate_error();
+  status.authority = authority_.get_status(now_);
+  status.log = log_.get_status();
+  status.peer_log_alarms = refusals_.get_peer_log_alarms();
+  status.traffic = endpoint_.get_counters();
+  status.records = engine_.get_counters();
+  status.outcomes = dispatcher_.get_counters();
+  status.covered_until = std::min(coverage_.get_covered_until(), durable_until_);
+  status.extended_entry_end = coverage_.get_extended_entry_end();
+  status.key_ring_digest = authenticator_.get_key_ring_digest();
+  status.frame_count = frame_count_;
+  status.refusal_count = refusal_count_;
+  links_.fill_status(status.substations, now_);
+  dry_runs_.fill_status(status);
+  status.zones.resize(config_.zones.size());
+  for (std::size_t index = 0; index < status.zones.size(); ++index) {
+    status.zones[index] = engine_.get_zone_impairment(index, now_);
+  }
+
+  AlarmSet& alarms = status.alarms = get_log_alarms(status.log);
+  order_dispatcher_.add_status(status);
+  clock_monitor_.raise_alarms(alarms);
+  for (const auto& impairment : status.zones) {
+    alarms.raise_if(Alarm::line_misaligned, impairment && impairment->reason == RefusalReason::misaligned);
+    alarms.raise_if(Alarm::standing_differential,
+                    impairment && impairment->reason == RefusalReason::standing_differential);
+  }
+  alarms.raise_if(Alarm::history_incomplete, !status.log.is_history_complete);
+  alarms.raise_if(Alarm::datagrams_rejected, now_ < endpoint_.get_last_rejection_time() + kAlarmHoldTime);
+  alarms.raise_if(Alarm::config_mismatch, links_.has_deadline_mismatch());
+  alarms.raise_if(Alarm::no_holder, links_.is_holder_unheard());
+  alarms.raise_if(Alarm::standby_unavailable, !status.authority.is_healthy || !status.authority.is_peer_healthy ||
+                                                  authority_.is_cut_from_peer(now_));
+  for (const WitnessStatus& witness : status.authority.witnesses) {
+    alarms.raise_if(Alarm::witness_unreachable, !witness.is_heard);
+  }
+  status.duplicate_node = endpoint_.find_duplicate_peer(now_);
+  networks_.raise_alarms(peer_, now_, alarms);
+  for (SubstationLinkStatus& link : status.substations) {
+    link.has_second_network = networks_.has_second_network(link.substation);
+    networks_.raise_alarms(link.substation, now_, link.alarms);
+    for (const Alarm alarm : {Alarm::network_a_failed, Alarm::network_b_failed}) {
+      alarms.raise_if(alarm, link.is_reachable && link.alarms.contains(alarm));
+    }
+    if (link.is_reachable && link.duplicate_master && is_master(config_.area, *link.duplicate_master)) {
+      status.duplicate_node = link.duplicate_master;
+    }
+    alarms.raise_if(Alarm::substation_unreachable, !link.is_reachable);
+    alarms.raise_if(Alarm::config_mismatch, link.has_config_mismatch);
+    alarms.raise_if(Alarm::small_path_mtu, link.has_small_path_mtu);
+    alarms.raise_if(Alarm::trip_output_failed, link.is_reachable && link.alarms.contains(Alarm::trip_output_failed));
+    alarms.raise_if(Alarm::bad_measurement, link.is_reachable && link.alarms.contains(Alarm::bad_measurement));
+  }
+  alarms.raise_if(Alarm::duplicate_node, status.duplicate_node.has_value());
+}
+
+}  // namespace wabp

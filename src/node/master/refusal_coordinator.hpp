@@ -1,0 +1,85 @@
+#pragma once
+
+#include <boost/circular_buffer.hpp>
+
+#include "node/master/substation_links.hpp"
+#include "protection/decision/decision_engine.hpp"
+
+namespace wabp {
+
+/// Orders the refusals of every node with this master's decisions, so that no trip follows a final refusal of its
+/// fault; see docs/refusals.md.
+class RefusalCoordinator final : public ConflictBounds {
+ public:
+  RefusalCoordinator(const MasterConfig& config, const SubstationLinks& links, MessageSender& sender, LogService& log,
+                     const ClockReading& start);
+
+  /// Call it before any other member function in each event.
+  void set_clock(const ClockReading& clock) { clock_ = clock; }
+  void set_held_epoch(std::optional<Epoch> epoch);
+  void on_clock_fault();
+  void on_notice(const Envelope& envelope, const RefusalNotice& notice);
+  AlarmSet get_peer_log_alarms() const;
+  void on_decision(ZoneId zone, Tick evidence_tick) { logged_refusals_.add_decision(zone, evidence_tick); }
+
+  Timestamp get_refusal_bound(const ZoneConfig& zone, Timestamp deadline) const override;
+  Timestamp get_leader_term_start() const override { return is_holder_ ? leader_term_start_ : kNever; }
+  Timestamp get_decision_bound(ZoneId zone) const override;
+  bool may_refuse(const Window& window) const override;
+
+  bool is_notice_due() const { return clock_.monotonic >= next_notice_at_; }
+  void send_notice(const DecisionEngine& engine, bool is_clock_good);
+
+  /// Logs `refusal`: at once if this master holds authority or it cannot become final, and otherwise
+  /// get_deferral_time() after its start.
+  void submit_refusal(const Refusal& refusal);
+  void log_due_refusals();
+  /// Returns the earliest start of the candidates and deferred refusals; Tick::max() if there is none.
+  Tick get_earliest_unlogged_start(const DecisionEngine& engine) const;
+
+ private:
+  struct SentNotice {
+    RefusalNotice notice;
+    /// On the monotonic clock, as is DeferredRefusal::due_at.
+    Duration expires_at{};
+  };
+
+  struct DeferredRefusal {
+    Refusal refusal;
+    Duration due_at{};
+  };
+
+  /// Returns whether every unexpired notice of this master allows a refusal of `window`.
+  bool is_announced(const Window& window) const;
+  Timestamp get_peer_bound(ZoneId zone, Timestamp deadline) const;
+  void log_refusal(const Refusal& refusal);
+
+  const MasterConfig& config_;
+  const SubstationLinks& links_;
+  MessageSender& sender_;
+  LogService& log_;
+  ClockReading clock_;
+
+  bool is_holder_ = false;
+  Epoch leader_term_epoch_{};
+  Timestamp leader_term_start_;
+
+  /// Bounds the starts that this master refused before its start or its latest clock fault.
+  Tick earlier_refusal_bound_;
+  /// The same for the ticks of its decisions.
+  Tick earlier_decision_bound_;
+  /// Also has the ticks of this master's decisions.
+  RefusalNotice logged_refusals_;
+  /// Both oldest first.
+  boost::circular_buffer<SentNotice> sent_notices_;
+  boost::circular_buffer<DeferredRefusal> deferred_refusals_;
+  Duration next_notice_at_{};
+
+  RefusalNotice peer_notice_;
+  Timestamp peer_notice_expiry_;
+  /// The first notice that the peer sent after its last command before this leader term. Later ones include the
+  /// decisions that it has only staged.
+  std::optional<RefusalNotice> handover_notice_;
+};
+
+}  // namespace wabp

@@ -1,0 +1,226 @@
+#include "node/master/substation_links.hpp"
+
+#include "common/core/equipment_ports.hpp"
+#include "protection/rule/config_hash.hpp"
+#include "protection/rule/fault_rule.hpp"
+
+namespace wabp {
+namespace {
+
+constexpr Duration kExpeditedSpacing = 15us;
+/// A longer gap between frames breaks a run.
+constexpr Duration kMaxFrameGap = 55ms;
+/// Urgent frames overtake routine ones in a congested network. An older tick breaks a run.
+constexpr Duration kMaxFrameReordering = 150ms;
+/// Coverage begins this long after the start of a run, and thus not before its first frame has arrived.
+constexpr Duration kMaxRunStartAge = kCheckpointInterval;
+constexpr Duration kReachabilityTimeout = 150ms;
+constexpr Duration kPathProbeInterval = 2s;
+constexpr Duration kPathProbeRetryInterval = 75ms;
+/// Random loss of 10% in each direction exceeds it at one probe in 600,000.
+constexpr int kMaxUnansweredProbeCount = 8;
+
+}  // namespace
+
+SubstationLinks::SubstationLinks(const MasterConfig& config, MessageSender& sender, const ClockMonitor& clock_monitor)
+    : timing_(config.area.timing),
+      own_link_count_(std::ssize(config.area.substations)),
+      sender_(sender),
+      clock_monitor_(clock_monitor) {
+  for (const auto* substations : {&config.area.substations, &config.area.tie_substations}) {
+    for (const NodeId substation : *substations) {
+      indices_.emplace(substation, links_.size());
+      links_.push_back({.substation = substation});
+    }
+  }
+  for (const ZoneConfig& zone : config.zones) {
+    std::vector<ZoneTerminal> members = zone.terminals;
+    members.insert(members.end(), zone.breakers.begin(), zone.breakers.end());
+    const std::uint64_t hash = to_underlying(compute_config_hash(zone, zone.settings));
+    zone_hashes_.push_back(ConfigHash{hash});
+    for (const NodeId substation : get_substations(members)) {
+      Link& link = links_[indices_.at(substation)];
+      link.zone_digest ^= hash;
+      // During a mismatch, the substation itself reports the zones that do not fit.
+      if (link.zone_hashes.size() < ZoneHashList::static_capacity) {
+        link.zone_hashes.push_back(static_cast<std::uint32_t>(hash));
+      }
+    }
+  }
+  std::ranges::sort(zone_hashes_);
+  for (std::ptrdiff_t index = 0; index < std::ssize(links_); ++index) {
+    links_[index].next_probe_at = clock_monitor.get_monotonic_time() + kPathProbeInterval * index / std::ssize(links_);
+  }
+}
+
+std::optional<Duration> SubstationLinks::find_path_delay(NodeId substation, Timestamp now) const {
+  const std::optional<std::size_t> index = find_index(substation);
+  return index && now - links_[*index].last_tick <= kMaxFrameGap ? clock_monitor_.get_inbound_delay(*index)
+                                                                 : std::nullopt;
+}
+
+Timestamp SubstationLinks::get_refusal_bound(NodeId substation, Timestamp deadline) const {
+  const Link& link = links_[*find_index(substation)];
+  return std::min(deadline - get_deferral_time(timing_),
+                  deadline > link.no_refusal_until ? deadline : link.no_refusal_from);
+}
+
+bool SubstationLinks::is_holder_unheard() const {
+  int balance = 0;
+  for (const Link& link : std::span(links_.begin(), links_.begin() + own_link_count_)) {
+    if (clock_monitor_.get_monotonic_time() < link.heartbeat_expiry) {
+      balance += link.alarms.contains(Alarm::no_holder) ? 1 : -1;
+    }
+  }
+  return balance > 0;
+}
+
+bool SubstationLinks::has_deadline_mismatch() const {
+  return std::ranges::any_of(links_, [this](const Link& link) {
+    return link.has_deadline_mismatch && clock_monitor_.get_monotonic_time() < link.heartbeat_expiry;
+  });
+}
+
+bool SubstationLinks::on_records(std::size_t index, Tick tick, std::span<const TaggedRecord> records,
+                                 Timestamp received_at) {
+  Link& link = links_[index];
+  const Tick previous_tick = link.last_tick;
+  // The ticks of a clock that is behind would cover the outage before them, so a run starts by this master's clock.
+  const Tick earliest_start = to_tick(received_at - kMaxRunStartAge);
+  if (tick - link.last_tick > kMaxFrameGap || link.last_tick - tick > kMaxFrameReordering) {
+    link.start_frame_run(tick);
+    link.measured_from = std::max(tick, earliest_start);
+  } else if (tick > link.last_tick) {
+    link.previous_measured_tick = link.get_measured_until();
+    link.last_tick = tick;
+  }
+  if (std::ranges::any_of(records, &TerminalRecord::is_unmeasured, &TaggedRecord::record)) {
+    link.last_unmeasured_tick = std::max(link.last_unmeasured_tick, tick);
+  }
+  if (link.last_unmeasured_tick > link.previous_measured_tick && tick > link.previous_measured_tick + kMaxBridgedGap) {
+    link.measured_from = std::max({link.measured_from, link.last_unmeasured_tick, earliest_start});
+  }
+  // After a backward step, a substation measures nothing until its next tick is new, so only the frames' age jumps.
+  const Duration age = received_at - tick;
+  if (age - std::exchange(link.frame_age, age) > kMaxBridgedGap && link.alarms.contains(Alarm::clock_fault)) {
+    link.measured_from = std::max(link.measured_from, earliest_start);
+  }
+  // However short a restart is, it loses the timers and the reference of the direction elements.
+  if (!records.empty() && records.front().record.monitor_state.is_starting) {
+    link.measured_from = std::max({link.measured_from, tick, earliest_start});
+  }
+  return link.last_tick != previous_tick;
+}
+
+void SubstationLinks::on_heartbeat(std::size_t index, const SubstationHeartbeat& heartbeat, const Envelope& envelope) {
+  Link& link = links_[index];
+  if (heartbeat.alarms.contains(Alarm::no_holder) || heartbeat.alarms.contains(Alarm::clock_fault) ||
+      envelope.sent_at > link.no_refusal_until) {
+    link.no_refusal_from = envelope.received_at;
+    link.no_refusal_until = {};
+  }
+  if (!heartbeat.alarms.contains(Alarm::no_holder)) {
+    link.no_refusal_until =
+        std::min(envelope.sent_at, envelope.received_at) + kHeartbeatLifetime + timing_.command_deadline;
+  }
+  link.heartbeat_expiry = clock_monitor_.get_monotonic_time() + kReachabilityTimeout;
+  link.is_master_heard = heartbeat.inbound_delay.has_value();
+  link.alarms = heartbeat.alarms;
+  link.cores = heartbeat.cores;
+  link.key_ring_digest = heartbeat.key_ring_digest;
+  link.unshared_quiet_interval = heartbeat.unshared_quiet_interval;
+  link.duplicate_master = heartbeat.duplicate_master;
+  link.has_deadline_mismatch = heartbeat.deadlines != find_nondefault_deadlines(timing_);
+  link.has_alternate_settings = !heartbeat.alternate_hashes.empty();
+  link.alternate_mask = 0;
+  for (const auto& [hash, alternate_hash] : heartbeat.alternate_hashes) {
+    if (link.zone_digest != heartbeat.zone_digests[1] && std::ranges::binary_search(zone_hashes_, alternate_hash)) {
+      link.alternate_mask ^= to_underlying(hash) ^ to_underlying(alternate_hash);
+    }
+  }
+  link.has_config_mismatch = std::ranges::count(heartbeat.zone_digests, get_zone_digest(index)) == 0;
+}
+
+void SubstationLinks::on_clock_fault() {
+  next_send_at_ = {};
+  for (Link& link : links_) {
+    link.no_refusal_until = {};
+  }
+}
+
+void SubstationLinks::end_frame_runs() {
+  for (Link& link : links_) {
+    link.start_frame_run({});
+  }
+}
+
+void SubstationLinks::on_sole_report(const ZoneConfig& zone, const Window& window) {
+  for (const ZoneTerminal& member : zone.terminals) {
+    Tick& until = links_[indices_.at(member.substation)].sole_report_until;
+    until = std::max(until, to_tick(get_window_close_time(window, zone.settings, timing_)));
+  }
+}
+
+void SubstationLinks::expedite_heartbeats() {
+  expedited_count_ = links_.size();
+  next_send_at_ = {};
+}
+
+std::size_t SubstationLinks::fill_next_heartbeat(MasterHeartbeat& heartbeat, bool is_report_durable, Timestamp now) {
+  const std::size_t index = std::exchange(next_index_, (next_index_ + 1) % links_.size());
+  const Link& link = links_[index];
+  const bool is_reachable = now - link.last_tick < kReachabilityTimeout;
+  // A substation must not wait for the report of a master that its frames do not reach.
+  heartbeat.reported_from = is_reachable ? link.first_tick : to_tick(now);
+  if (!is_report_durable) {
+    heartbeat.reported_from = std::max(heartbeat.reported_from, link.sole_report_until);
+  }
+  heartbeat.reported_until = std::min(link.last_tick, heartbeat.reported_until);
+  heartbeat.inbound_delay = clock_monitor_.get_inbound_delay(index);
+  heartbeat.zone_digest = get_zone_digest(index);
+  if (link.has_config_mismatch) {
+    heartbeat.zone_hashes.assign(link.zone_hashes.begin(), link.zone_hashes.end());
+  }
+  next_send_at_ = expedited_count_ > 0 ? std::max(next_send_at_, now) + kExpeditedSpacing
+                                       : std::max(next_send_at_, now - 1ms) + kHeartbeatInterval / std::ssize(links_);
+  expedited_count_ -= expedited_count_ > 0 ? 1 : 0;
+  return index;
+}
+
+void SubstationLinks::send_due_path_probe(std::size_t index, Timestamp now) {
+  Link& link = links_[index];
+  const Duration monotonic = clock_monitor_.get_monotonic_time();
+  if (!link.is_master_heard || monotonic >= link.heartbeat_expiry) {
+    link.unanswered_probe_count = link.has_small_path_mtu ? link.unanswered_probe_count : 0;
+  } else if (monotonic >= link.next_probe_at) {
+    link.has_small_path_mtu = link.unanswered_probe_count == kMaxUnansweredProbeCount;
+    link.unanswered_probe_count += link.has_small_path_mtu ? 0 : 1;
+    link.next_probe_at = monotonic + (link.has_small_path_mtu ? kPathProbeInterval / 4 : kPathProbeRetryInterval);
+    sender_.send_message(link.substation, PathProbe{}, now);
+  }
+}
+
+void SubstationLinks::on_path_probe(std::size_t index) {
+  Link& link = links_[index];
+  link.next_probe_at = clock_monitor_.get_monotonic_time() + kPathProbeInterval;
+  link.unanswered_probe_count = 0;
+  link.has_small_path_mtu = false;
+}
+
+void SubstationLinks::fill_status(std::vector<SubstationLinkStatus>& statuses, Timestamp now) const {
+  statuses.resize(links_.size());
+  for (std::size_t index = 0; index < links_.size(); ++index) {
+    const Link& link = links_[index];
+    statuses[index] = {.substation = link.substation,
+                       .is_reachable = std::chrono::abs(now - link.last_tick) < kReachabilityTimeout,
+                       .has_config_mismatch = link.has_config_mismatch,
+                       .has_small_path_mtu = link.has_small_path_mtu,
+                       .alarms = link.alarms,
+                       .cores = link.cores,
+                       .key_ring_digest = link.key_ring_digest,
+                       .duplicate_master = link.duplicate_master,
+                       .path_delay = clock_monitor_.get_inbound_delay(index)};
+  }
+}
+
+}  // namespace wabp

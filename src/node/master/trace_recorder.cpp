@@ -1,0 +1,80 @@
+#include "node/master/trace_recorder.hpp"
+
+#include <set>
+
+namespace wabp {
+namespace {
+
+constexpr std::size_t kMaxRequests = 2048;
+/// Contains an idle frame, even if the window starts just after the inception.
+constexpr std::chrono::milliseconds kPreTriggerTime{20};
+constexpr std::chrono::milliseconds kTraceLength{kMaxTraceSamples};
+/// Time for the last frame of a trace to arrive.
+constexpr Duration kArrivalTime = 30ms;
+/// Covers the refusal of a window with the longest trip delay.
+constexpr std::chrono::milliseconds kHistoryLength{512};
+
+}  // namespace
+
+TraceRecorder::TraceRecorder(const std::vector<ZoneConfig>& zones, LogService& log)
+    : log_(log), requests_(kMaxRequests) {
+  std::set<std::pair<NodeId, TerminalId>> members;
+  for (const ZoneConfig& zone : zones) {
+    for (const ZoneTerminal& member : zone.terminals) {
+      members.emplace(member.substation, member.terminal);
+    }
+  }
+  for (const auto& [substation, terminal] : members) {
+    terminals_.try_emplace(terminal, Terminal{substation, terminals_.size()});
+  }
+  slots_.resize(terminals_.size() * kHistoryLength.count());
+}
+
+TraceRecorder::Slot& TraceRecorder::get_slot(const Terminal& terminal, Tick tick) {
+  const std::size_t row = static_cast<std::size_t>(tick.time_since_epoch().count()) % kHistoryLength.count();
+  return slots_[row * terminals_.size() + terminal.index];
+}
+
+void TraceRecorder::add_records(NodeId source, Tick tick, std::span<const TaggedRecord> records) {
+  for (const TaggedRecord& tagged : records) {
+    const TerminalRecord& record = tagged.record;
+    if (const auto entry = terminals_.find(record.terminal);
+        entry != terminals_.end() && entry->second.substation == source) {
+      get_slot(entry->second, tick) = {tick, {0, record.direction, record.flags, record.currents}};
+    }
+  }
+}
+
+void TraceRecorder::request_trace(const ZoneConfig& zone, const Window& window, Timestamp until) {
+  const Tick start = window.start - kPreTriggerTime;
+  for (Tick tick = start; tick < std::min<Timestamp>(until, start + kHistoryLength); tick += kTraceLength) {
+    for (const ZoneTerminal& member : zone.terminals) {
+      requests_.push_back({window, member.terminal, tick});
+    }
+  }
+}
+
+void TraceRecorder::on_timer(Timestamp drained_until) {
+  if (requests_.empty()) {
+    return;
+  }
+  const Request& request = requests_.front();
+  // A request from before a backward clock step must not hold up the others.
+  if (const Duration wait_time = request.first_tick + kTraceLength + kArrivalTime - drained_until;
+      wait_time > 0ms && wait_time < kHistoryLength) {
+    return;
+  }
+  TraceEntry entry{request.window, request.terminal, request.first_tick};
+  const Terminal& terminal = terminals_.at(request.terminal);
+  for (std::chrono::milliseconds offset{}; offset < kTraceLength; ++offset) {
+    if (const Slot& slot = get_slot(terminal, entry.first_tick + offset); slot.tick == entry.first_tick + offset) {
+      entry.samples.emplace_back(slot.sample).offset_ms = static_cast<std::uint8_t>(offset.count());
+    }
+  }
+  if (!entry.samples.empty()) {
+    log_.append_entry(entry);
+  }
+  requests_.pop_front();
+}
+
+}  // namespace wabp

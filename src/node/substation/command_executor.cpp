@@ -1,0 +1,319 @@
+#include "node/substation/command_executor.hpp"
+
+#include <utility>
+
+#include "node/substation/decision_verifier.hpp"
+#include "node/substation/trip_preconditions.hpp"
+#include "protection/rule/breaker_selection.hpp"
+#include "protection/rule/fault_rule.hpp"
+#include "protection/rule/faulted_phases.hpp"
+
+namespace wabp {
+namespace {
+
+/// An interlock that has examined no new tick for this long before the deadline was stalled, or its source was.
+constexpr Duration kMaxExaminationInterval = 3ms;
+
+bool is_expiry(Verdict verdict) { return verdict == Verdict::past_deadline || verdict == Verdict::window_closed; }
+
+}  // namespace
+
+CommandExecutor::CommandExecutor(StationServices& station, const AreaConfig& area, const std::vector<LocalZone>& zones,
+                                 SubstationAuthority& authority, const OrderReceiver& order_receiver,
+                                 Timestamp started_at)
+    : station_(station),
+      area_(area),
+      zones_(zones),
+      authority_(authority),
+      order_receiver_(order_receiver),
+      started_at_(started_at),
+      executions_(zones.size()) {
+  staged_decisions_.reserve(zones.size() * area.masters.size());
+  held_commands_.reserve(zones.size() * area.masters.size());
+}
+
+bool CommandExecutor::has_executed_since(Timestamp time) const {
+  return std::ranges::any_of(executions_,
+                             [&](const ExecutionHistory& history) { return history.front().result.time >= time; });
+}
+
+std::optional<std::size_t> CommandExecutor::find_zone_index(ZoneId zone) const {
+  const auto match = std::ranges::find_if(zones_, [&](const LocalZone& local) { return local.config->id == zone; });
+  return match == zones_.end() ? std::nullopt : std::optional<std::size_t>(match - zones_.begin());
+}
+
+const TargetResult* CommandExecutor::find_execution(const Window& window) const {
+  if (const std::optional<std::size_t> zone_index = find_zone_index(window.zone)) {
+    for (const Execution& execution : executions_[*zone_index]) {
+      if (execution.window == window && execution.result.epoch != Epoch{}) {
+        return &execution.result;
+      }
+    }
+  }
+  return nullptr;
+}
+
+std::optional<Verdict> CommandExecutor::find_epoch_error(const Envelope& envelope, Epoch epoch, const EpochProof& proof,
+                                                         Timestamp now) {
+  if (epoch < get_current_epoch()) {
+    return Verdict::stale_epoch;
+  }
+  if (epoch == Epoch{} || get_epoch_master(area_, epoch) != envelope.sender ||
+      !authority_.verify_proof(epoch, proof, envelope.sent_at, now)) {
+    return Verdict::unproven_epoch;
+  }
+  return std::nullopt;
+}
+
+void CommandExecutor::on_command(const Envelope& envelope, const Command& command, Timestamp now) {
+  const std::optional<Verdict> epoch_error = find_epoch_error(envelope, command.content.epoch, command.proof, now);
+  now = station_.endpoint.read_time(now);
+  const Issuance issuance{envelope.sender, envelope.sent_at};
+  if (!epoch_error) {
+    judge_decision(issuance, command.content, now);
+    return;
+  }
+  CommandEntry entry = make_entry(issuance, command.content, now);
+  entry.verdict = *epoch_error;
+  report_command(entry);
+}
+
+void CommandExecutor::on_staged_decision(NodeId master, const ProvenDecision& content, Timestamp now) {
+  const Window& window = content.decision.window;
+  if (!find_zone_index(window.zone)) {
+    send_acknowledgement(master, window, Verdict::config_mismatch, now);
+  } else if (get_epoch_master(area_, content.epoch) != master) {
+    send_acknowledgement(master, window, Verdict::unproven_epoch, now);
+  } else if (now > content.deadline || find_execution(window) != nullptr) {
+    send_acknowledgement(master, window, Verdict::past_deadline, now);
+  } else {
+    std::erase_if(staged_decisions_, [&](const ProvenDecision& staged) {
+      return staged.decision.window.zone == window.zone && get_epoch_master(area_, staged.epoch) == master;
+    });
+    staged_decisions_.push_back(content);
+    process_staged_decisions(now);
+  }
+}
+
+void CommandExecutor::process_staged_decisions(Timestamp now) {
+  std::erase_if(staged_decisions_, [&](const ProvenDecision& content) { return try_release(content, now); });
+}
+
+bool CommandExecutor::try_release(const ProvenDecision& content, Timestamp now) {
+  now = station_.endpoint.read_time(now);
+  if (now > content.deadline || find_execution(content.decision.window) != nullptr) {
+    return true;
+  }
+  if (!authority_.adopt_held_epoch(content.epoch, now)) {
+    return false;
+  }
+  judge_decision({get_epoch_master(area_, content.epoch), now, true}, content, now);
+  return true;
+}
+
+CommandExecutor::HeldCommand* CommandExecutor::find_held_command(NodeId master, ZoneId zone) {
+  const auto held = std::ranges::find_if(held_commands_, [&](const HeldCommand& candidate) {
+    return candidate.issuance.master == master && candidate.content.decision.window.zone == zone;
+  });
+  return held == held_commands_.end() ? nullptr : &*held;
+}
+
+void CommandExecutor::judge_decision(const Issuance& issuance, const ProvenDecision& content, Timestamp now) {
+  CommandEntry entry = make_entry(issuance, content, now);
+  entry.verdict = execute_decision(content, now, entry.evidence);
+  HeldCommand* held = find_held_command(issuance.master, content.decision.window.zone);
+  const bool is_copy = held != nullptr && held->content.decision.window == content.decision.window &&
+                       held->content.epoch == content.epoch;
+  const bool is_waiting = is_copy && !held->final_verdict;
+  if (entry.verdict == Verdict::not_persistent) {
+    if (is_waiting) {
+      return;
+    }
+    if (held == nullptr) {
+      held = &held_commands_.emplace_back();
+    } else if (!held->final_verdict) {
+      reject_waiting_command(*held, Verdict::not_persistent, now);
+    }
+    *held = HeldCommand{
+        issuance, content, now, now, station_.interlock.get_last_tick(), station_.far_ends.get_received_count()};
+  } else if (is_waiting && (is_expiry(entry.verdict) || find_execution(content.decision.window) != nullptr)) {
+    finish_waiting(*held, entry);
+  } else {
+    entry.verdict = is_copy && is_expiry(entry.verdict) ? *held->final_verdict : entry.verdict;
+    report_command(entry);
+  }
+}
+
+void CommandExecutor::finish_waiting(HeldCommand& held, CommandEntry& entry) {
+  if (is_expiry(entry.verdict) && held.examined_at + kMaxExaminationInterval > std::min(entry.time, entry.deadline)) {
+    entry.verdict = Verdict::not_persistent;
+  }
+  entry.interlock_wait = {std::max(entry.time - held.verified_at, Duration{})};
+  held.final_verdict = entry.verdict;
+  report_command(entry);
+}
+
+void CommandExecutor::reject_waiting_command(HeldCommand& held, Verdict verdict, Timestamp now) {
+  CommandEntry entry = make_entry(held.issuance, held.content, now);
+  entry.verdict = verdict;
+  finish_waiting(held, entry);
+}
+
+void CommandExecutor::process_waiting_commands(Timestamp now) {
+  for (HeldCommand& held : held_commands_) {
+    const Tick tick = station_.interlock.get_last_tick();
+    const std::uint64_t record_count = station_.far_ends.get_received_count();
+    const bool has_new_data =
+        std::exchange(held.far_end_record_count, record_count) != record_count || tick != held.examined_tick;
+    if (held.final_verdict || (!has_new_data && now <= held.content.deadline)) {
+      continue;
+    }
+    now = station_.endpoint.read_time(now);
+    CommandEntry entry = make_entry(held.issuance, held.content, now);
+    entry.verdict = held.content.epoch < get_current_epoch() ? Verdict::stale_epoch
+                                                             : execute_decision(held.content, now, entry.evidence);
+    if (entry.verdict == Verdict::not_persistent) {
+      held.examined_at = tick == held.examined_tick ? held.examined_at : now;
+      held.examined_tick = tick;
+    } else {
+      finish_waiting(held, entry);
+    }
+  }
+}
+
+void CommandExecutor::reject_waiting_commands(Timestamp now) {
+  for (HeldCommand& held : held_commands_) {
+    if (!held.final_verdict) {
+      reject_waiting_command(held, Verdict::bad_clock, now);
+    }
+  }
+}
+
+bool CommandExecutor::has_waiting_command() const {
+  return std::ranges::any_of(held_commands_, [](const HeldCommand& held) { return !held.final_verdict; });
+}
+
+CommandEntry CommandExecutor::make_entry(const Issuance& issuance, const ProvenDecision& content, Timestamp now) const {
+  return {.substation = station_.config.id,
+          .master = issuance.master,
+          .area = area_.id,
+          .decision = content.decision,
+          .epoch = content.epoch,
+          .current_epoch = get_current_epoch(),
+          .config_hash = content.config_hash,
+          .issued_at = issuance.issued_at,
+          .deadline = content.deadline,
+          .time = now,
+          .was_staged = issuance.was_staged};
+}
+
+Verdict CommandExecutor::execute_decision(const ProvenDecision& content, Timestamp now, Evidence& evidence) {
+  const Window& window = content.decision.window;
+  const std::optional<std::size_t> zone_index = find_zone_index(window.zone);
+  if (!zone_index) {
+    return Verdict::config_mismatch;
+  }
+  if (find_execution(window) != nullptr) {
+    return Verdict::duplicate;
+  }
+  // An earlier run of this process may have executed the window.
+  if (window.start < started_at_ && started_at_ <= now) {
+    return Verdict::window_closed;
+  }
+  const LocalZone& zone = zones_[*zone_index];
+  if (const Verdict verdict = verify_decision(content, zone, area_.timing, station_, now, evidence);
+      verdict != Verdict::executed) {
+    return verdict;
+  }
+  const Timestamp last_timely_time =
+      std::min(content.deadline, get_window_close_time(window, *zone.find_settings(content.config_hash), area_.timing));
+  station_.far_ends.on_command(window.zone, last_timely_time);
+  if (const std::optional<Verdict> error = find_readiness_error(*zone.config, order_receiver_)) {
+    return *error;
+  }
+  if (!station_.interlock.permits_trip(window, evidence, station_.history, station_.far_ends)) {
+    return Verdict::not_persistent;
+  }
+  const Verdict verdict = trip_breakers(*zone.config, content, evidence, now, last_timely_time);
+  ExecutionHistory& history = executions_[*zone_index];
+  std::shift_right(history.begin(), history.end(), 1);
+  history.front() = {window, {station_.config.id, verdict, content.epoch, now}};
+  return verdict;
+}
+
+Verdict CommandExecutor::trip_breakers(const ZoneConfig& zone, const ProvenDecision& content, const Evidence& evidence,
+                                       Timestamp now, Timestamp last_timely_time) {
+  if (content.is_shadow || order_receiver_.get_orders().is_shadow_mode()) {
+    return Verdict::shadow;
+  }
+  if (are_far_breakers_isolated(zone, content.decision, station_.config,
+                                station_.history.find_records(evidence.tick))) {
+    return Verdict::isolated;
+  }
+  bool has_blocked = false;
+  bool has_tripped = false;
+  bool has_failed = false;
+  // The process can be stalled between any two instructions.
+  const auto is_late = [&] { return station_.endpoint.read_time(now) > last_timely_time; };
+  for (const ZoneTerminal& breaker : zone.breakers) {
+    if (breaker.substation != station_.config.id ||
+        std::ranges::count(as_span(content.decision.breakers), breaker.terminal) == 0) {
+      continue;
+    }
+    if (!content.commands_breaker(breaker.terminal) || order_receiver_.is_blocked(zone.id, breaker.terminal)) {
+      has_blocked = true;
+    } else if (is_late()) {
+      return Verdict::interrupted;
+    } else {
+      has_tripped = true;
+      station_.breaker_driver.trip_breaker(breaker.terminal, now);
+      // A breaker that got no signal has not failed, so its timer does not start.
+      if (station_.breaker_driver.has_failed_output()) {
+        has_failed = true;
+        station_.breaker_driver.set_send_deadline(breaker.terminal, last_timely_time);
+      } else {
+        station_.monitor.on_trip(breaker.terminal, content.decision.window, now, find_faulted_phases(zone, evidence),
+                                 content.decision.breakers.size() < zone.breakers.size());
+      }
+    }
+  }
+  if (has_failed) {
+    return Verdict::trip_output_failed;
+  }
+  if (has_tripped && is_late()) {
+    return Verdict::interrupted;
+  }
+  if (!has_blocked) {
+    return Verdict::executed;
+  }
+  return has_tripped ? Verdict::partly_blocked : Verdict::blocked;
+}
+
+void CommandExecutor::report_command(const CommandEntry& entry) {
+  station_.log.append_entry(entry);
+  ++verdict_counts_[to_underlying(entry.verdict)];
+  send_acknowledgement(entry.master, entry.decision.window, entry.verdict, entry.time);
+  if (entry.verdict == Verdict::executed) {
+    send_acknowledgement(get_peer_master(area_, entry.master), entry.decision.window, entry.verdict, entry.time);
+  } else if (entry.verdict == Verdict::config_mismatch) {
+    config_mismatch_alarm_end_ = station_.clock_monitor.get_monotonic_time() + kAlarmHoldTime;
+  } else if (entry.verdict == Verdict::forged_evidence || entry.verdict == Verdict::rule_not_satisfied) {
+    invalid_command_alarm_end_ = station_.clock_monitor.get_monotonic_time() + kAlarmHoldTime;
+  }
+}
+
+void CommandExecutor::send_acknowledgement(NodeId master, const Window& window, Verdict verdict, Timestamp now) {
+  const TargetResult* execution = find_execution(window);
+  const TargetResult rejection{station_.config.id, verdict, get_current_epoch(), now};
+  station_.endpoint.send_message(master, Acknowledgement{window, execution != nullptr ? *execution : rejection}, now);
+}
+
+void CommandExecutor::add_status(SubstationStatus& status) const {
+  std::ranges::transform(status.verdict_counts, verdict_counts_, status.verdict_counts.begin(), std::plus{});
+  status.alarms.raise_if(Alarm::invalid_command,
+                         station_.clock_monitor.get_monotonic_time() < invalid_command_alarm_end_);
+  status.alarms.raise_if(Alarm::config_mismatch,
+                         station_.clock_monitor.get_monotonic_time() < config_mismatch_alarm_end_);
+}
+
+}  // namespace wabp

@@ -1,0 +1,125 @@
+#include "node/substation/dry_run_executor.hpp"
+
+#include "node/substation/trip_preconditions.hpp"
+#include "protocol/authority/timing.hpp"
+
+namespace wabp {
+
+DryRunExecutor::DryRunExecutor(StationServices& station, const AreaConfig& area, const std::vector<LocalZone>& zones,
+                               CommandExecutor& executor, const OrderReceiver& order_receiver)
+    : station_(station),
+      area_(area),
+      zones_(zones),
+      executor_(executor),
+      order_receiver_(order_receiver),
+      verdicts_(zones.size()) {
+  for (const LocalZone& zone : zones) {
+    for (const ZoneTerminal& member : zone.config->terminals) {
+      if (member.substation != station.config.id) {
+        remote_terminals_.emplace(member.terminal, RemoteTerminal{member.substation});
+      }
+    }
+  }
+}
+
+void DryRunExecutor::on_dry_run(const Envelope& envelope, const DryRun& run, Timestamp now) {
+  for (const auto& [tick, block] : run.blocks) {
+    if (const auto entry = remote_terminals_.find(block.terminal); entry != remote_terminals_.end()) {
+      entry->second.tag_error = find_tag_error(block, tick, entry->second.substation, station_);
+    }
+  }
+  if (run.epoch == Epoch{}) {
+    return;
+  }
+  const std::optional<Verdict> epoch_error = executor_.find_epoch_error(envelope, run.epoch, run.proof, now);
+  last_run_at_ = now = station_.endpoint.read_time(now);
+  result_ = {executor_.get_current_epoch(), now, {epoch_error.value_or(Verdict::config_mismatch)}};
+  if (epoch_error) {
+    return;
+  }
+  const Timestamp deadline = compute_deadline(envelope, run);
+  const bool is_digest_equal = std::ranges::count(compute_zone_digests(zones_), run.zone_digest) > 0;
+  std::ranges::transform(zones_, verdicts_.begin(), [&](const LocalZone& zone) {
+    const bool is_shared = is_digest_equal || zone.is_listed(as_span(run.zone_hashes));
+    return judge_zone(zone, run, is_shared ? zone.hash : ConfigHash{}, deadline, now);
+  });
+  // Otherwise the common verdict is that of the zones which only the master has.
+  if (is_digest_equal && !verdicts_.empty()) {
+    result_->common_verdict = std::ranges::max(
+        verdicts_, {}, [&](const DryRunVerdict& verdict) { return std::ranges::count(verdicts_, verdict); });
+  }
+  list_exceptions();
+}
+
+void DryRunExecutor::on_key_mismatch(Timestamp now) {
+  if (std::chrono::abs(now - last_run_at_) > kDryRunLifetime) {
+    result_ = {executor_.get_current_epoch(), now, {Verdict::forged_evidence}};
+  }
+}
+
+Timestamp DryRunExecutor::compute_deadline(const Envelope& envelope, const DryRun& run) const {
+  const Duration max_round_trip = get_max_round_trip(area_.timing);
+  const Duration peer_frame_delay =
+      frame_delays_[1 - get_master_index(area_, envelope.sender)].value_or(max_round_trip);
+  const Duration evidence_delay = std::min(run.frame_delay.value_or(max_round_trip),
+                                           peer_frame_delay + run.forwarding_delay.value_or(max_round_trip));
+  return std::min(run.deadline, envelope.sent_at + max_round_trip - evidence_delay);
+}
+
+DryRunVerdict DryRunExecutor::judge_zone(const LocalZone& zone, const DryRun& run, ConfigHash config_hash,
+                                         Timestamp deadline, Timestamp now) const {
+  if (const std::optional<Verdict> error = find_command_error(zone, config_hash, deadline, station_, now)) {
+    return {*error};
+  }
+  if (const std::optional<Verdict> error = find_readiness_error(*zone.config, order_receiver_)) {
+    return {*error};
+  }
+  if (!run.knows_orders) {
+    return {Verdict::orders_unknown};
+  }
+  if (station_.breaker_driver.has_failed_output()) {
+    return {Verdict::trip_output_failed};
+  }
+  if (const std::optional<DryRunVerdict> error = find_evidence_error(zone)) {
+    return *error;
+  }
+  if (run.is_shadow || order_receiver_.get_orders().is_shadow_mode()) {
+    return {Verdict::shadow};
+  }
+  const bool is_blocked = std::ranges::any_of(zone.config->breakers, [&](const ZoneTerminal& breaker) {
+    return breaker.substation == station_.config.id && order_receiver_.is_blocked(zone.config->id, breaker.terminal);
+  });
+  return {is_blocked ? Verdict::blocked : Verdict::executed};
+}
+
+std::optional<DryRunVerdict> DryRunExecutor::find_evidence_error(const LocalZone& zone) const {
+  std::size_t least_core_count = 2;
+  for (std::size_t index = 0; index < zone.terminal_indices.size(); ++index) {
+    if (const std::optional<std::size_t>& local_index = zone.terminal_indices[index]) {
+      least_core_count = std::min(least_core_count, station_.core_reporter.find_core_count(*local_index).value_or(2));
+    } else if (const auto& error = remote_terminals_.at(zone.config->terminals[index].terminal).tag_error) {
+      return DryRunVerdict{*error};
+    }
+  }
+  if (least_core_count < (zone.config->kind == ZoneKind::bus || zone.config->ends ? 2U : 1U)) {
+    return DryRunVerdict{Verdict::rule_not_satisfied, least_core_count == 0};
+  }
+  return std::nullopt;
+}
+
+void DryRunExecutor::list_exceptions() {
+  auto& [epoch, time, common_verdict, exceptions] = *result_;
+  for (std::size_t index = 0; index < zones_.size(); ++index) {
+    if (verdicts_[index] == common_verdict) {
+      continue;
+    }
+    if (exceptions.size() < exceptions.capacity()) {
+      exceptions.push_back({zones_[index].config->id, verdicts_[index]});
+    } else if (verdicts_[index].verdict != Verdict::executed && common_verdict.is_healthy()) {
+      // An unlisted zone must not read better than it is.
+      common_verdict = verdicts_[index];
+    }
+  }
+}
+
+}  // namespace wabp

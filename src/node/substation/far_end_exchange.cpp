@@ -1,0 +1,117 @@
+#include "node/substation/far_end_exchange.hpp"
+
+#include <utility>
+
+#include "protection/rule/fault_rule.hpp"
+
+namespace wabp {
+namespace {
+
+/// Without a command, the records of 4 to 12 ticks after an onset are sent: those that precede the first persistent
+/// one, and enough later ones for a zero crossing and a lost datagram.
+constexpr std::uint32_t kUnsolicitedOnsetAges = (1U << 13U) - (1U << 4U);
+/// After a command, the records of this many earlier ticks are sent too. Each covers kLatestTickCount ticks.
+constexpr int kBacklogCount = 3;
+/// With such a change of the voltage, the fault is so near that the terminal sends whatever its direction is.
+constexpr double kMinVoltageOnsetPu = 0.2;
+
+std::size_t get_slot(Tick tick, std::size_t slot_count) {
+  return static_cast<std::size_t>(tick.time_since_epoch().count()) % slot_count;
+}
+
+}  // namespace
+
+FarEndExchange::FarEndExchange(const SubstationConfig& config) {
+  for (const ZoneConfig& zone : config.zones) {
+    if (!is_branch_zone(zone)) {
+      continue;
+    }
+    SubstationSet destinations;
+    std::ranges::copy_if(as_span(get_substations(zone.breakers)), std::back_inserter(destinations),
+                         [&](NodeId substation) { return substation != config.id; });
+    for (const ZoneTerminal& member : zone.terminals) {
+      const auto terminal = std::ranges::find(config.terminals, member.terminal, &TerminalConfig::id);
+      if (terminal == config.terminals.end()) {
+        far_ends_.push_back({member});
+      } else if (!destinations.empty()) {
+        const auto bus = std::ranges::find(config.buses, terminal->bus, &BusConfig::id);
+        local_ends_.push_back({zone.id, static_cast<std::size_t>(terminal - config.terminals.begin()),
+                               static_cast<std::size_t>(bus - config.buses.begin()), destinations});
+      }
+    }
+  }
+}
+
+void FarEndExchange::send_due_records(const Measurement& measurement, const RecordHistory& history,
+                                      MessageSender& sender, Timestamp now) {
+  const Tick tick = last_tick_ = measurement.tick;
+  const std::span<const TerminalRecord> records = history.find_records(tick);
+  for (LocalEnd& end : local_ends_) {
+    const TerminalRecord& record = records[end.terminal_index];
+    const bool has_current_onset = end.current_onsets.detect_onset(
+        tick, get_max_value(measurement.terminals[end.terminal_index].increment), kMinActiveCurrentPu);
+    const bool has_voltage_onset = end.voltage_onsets.detect_onset(
+        tick, get_max_value(measurement.get_terminal_bus(end.terminal_index, end.bus_index).increment),
+        kMinVoltageOnsetPu);
+    end.current_onset_ages = end.current_onset_ages << 1U | (has_current_onset ? 1U : 0U);
+    end.voltage_onset_ages = end.voltage_onset_ages << 1U | (has_voltage_onset ? 1U : 0U);
+    const std::uint32_t onset_ages =
+        end.voltage_onset_ages | (is_towards_element(record.direction) ? end.current_onset_ages : 0);
+    if ((onset_ages & kUnsolicitedOnsetAges) == 0 && tick > end.command_deadline) {
+      continue;
+    }
+    for (int index = std::exchange(end.is_backlog_due, false) ? kBacklogCount : 0; index >= 0; --index) {
+      const Tick record_tick = tick - index * kLatestTickCount * 1ms;
+      const std::span<const TerminalRecord> stored = history.find_records(record_tick);
+      for (const NodeId destination : stored.empty() ? SubstationSet{} : end.destinations) {
+        sender.send_message(destination, FarEndRecord{record_tick, stored[end.terminal_index]}, now);
+      }
+    }
+  }
+}
+
+void FarEndExchange::on_command(ZoneId zone, Timestamp deadline) {
+  for (LocalEnd& end : local_ends_) {
+    if (end.zone == zone && deadline > end.command_deadline) {
+      end.is_backlog_due |= end.command_deadline < last_tick_;
+      end.command_deadline = deadline;
+    }
+  }
+}
+
+bool FarEndExchange::is_command_open(Tick tick) const {
+  return std::ranges::any_of(local_ends_, [tick](const LocalEnd& end) { return tick <= end.command_deadline; });
+}
+
+bool FarEndExchange::on_message(NodeId sender, const FarEndRecord& message) {
+  const auto end = std::ranges::find_if(far_ends_, [&](const FarEnd& candidate) {
+    return candidate.member.terminal == message.record.terminal && candidate.member.substation == sender;
+  });
+  if (end == far_ends_.end()) {
+    return false;
+  }
+  end->messages[get_slot(message.tick, end->messages.size())] = message;
+  ++received_count_;
+  return true;
+}
+
+void FarEndExchange::discard_records() {
+  for (FarEnd& end : far_ends_) {
+    end.messages.fill({});
+  }
+  for (LocalEnd& end : local_ends_) {
+    end.command_deadline = {};
+  }
+}
+
+const TerminalRecord* FarEndExchange::find_record(TerminalId terminal, Tick tick) const {
+  for (const FarEnd& end : far_ends_) {
+    const FarEndRecord& message = end.messages[get_slot(tick, end.messages.size())];
+    if (end.member.terminal == terminal && message.tick == tick) {
+      return &message.record;
+    }
+  }
+  return nullptr;
+}
+
+}  // namespace wabp

@@ -1,0 +1,276 @@
+#include "node/substation/frame_sender.hpp"
+
+#include <map>
+
+#include "protection/rule/fault_rule.hpp"
+
+namespace wabp {
+namespace {
+
+constexpr std::int64_t kIdleFramesPerSecond = 60;
+constexpr std::int64_t kTicksPerSecond = 1000;
+/// See journal/record-blocks.md.
+constexpr int kCriticalCopyCount = 2;
+/// Paced records are sent at multiples of this many ticks, so those of a line's ends wait for the same tick.
+constexpr std::int64_t kPacingTickCount = 2;
+
+/// Returns the first of the 60 idle ticks a second that is after `tick`.
+Tick get_next_idle_tick(Tick tick) {
+  const std::int64_t frame_number = tick.time_since_epoch().count() * kIdleFramesPerSecond / kTicksPerSecond + 1;
+  return Tick{
+      std::chrono::milliseconds{(frame_number * kTicksPerSecond + kIdleFramesPerSecond - 1) / kIdleFramesPerSecond}};
+}
+
+/// Returns whether `records` trip `zone` under either of its settings.
+bool is_tripping(const ZoneConfig& zone, Tick tick, ZoneRecords records) {
+  const auto trips_with = [&](const ZoneSettings& settings) {
+    return evaluate_zone(zone.id, zone.kind, settings, tick, records).is_trip;
+  };
+  return std::ranges::any_of(records, &TerminalRecord::is_picked_up) &&
+         (trips_with(zone.settings) || (zone.alternate_settings && trips_with(*zone.alternate_settings)));
+}
+
+}  // namespace
+
+FrameSender::FrameSender(StationServices& station, const AreaConfig& area, const std::vector<LocalZone>& zones)
+    : station_(station),
+      area_(area),
+      idle_delay_(to_underlying(station.config.id) % (kTicksPerSecond / kIdleFramesPerSecond)) {
+  std::map<std::size_t, Terminal> terminals;
+  for (const LocalZone& zone : zones) {
+    const bool is_local = std::ranges::count(zone.terminal_indices, std::optional<std::size_t>{}) == 0;
+    if (is_local) {
+      local_zones_.push_back(&zone);
+    }
+    for (const std::optional<std::size_t>& index : zone.terminal_indices) {
+      if (index) {
+        terminals.emplace(*index, Terminal{&station.config.terminals[*index], *index});
+      }
+    }
+  }
+  for (auto& [index, terminal] : terminals) {
+    // Only a branch can have more terminals than that, and some in another substation.
+    const auto is_in_large_zone = [id = terminal.config->id](const LocalZone& zone) {
+      return is_branch_zone(*zone.config) && zone.config->terminals.size() > kMaxRemoteTerminals &&
+             std::ranges::count(zone.config->terminals, id, &ZoneTerminal::terminal) > 0;
+    };
+    terminal.max_block_size = std::ranges::any_of(zones, is_in_large_zone) ? kMaxLargeZoneBlockSize : kMaxBlockSize;
+    terminals_.push_back(terminal);
+  }
+}
+
+Tick FrameSender::get_next_send_tick(Tick tick) const {
+  const bool has_queued_records = first_queued_tick_ != Tick::max();
+  return has_queued_records || is_streaming(tick + 1ms) ? tick + 1ms
+                                                        : get_next_idle_tick(tick - idle_delay_) + idle_delay_;
+}
+
+void FrameSender::on_tick(Tick tick, Urgency urgency, Epoch epoch, Timestamp now) {
+  frame_.epoch = epoch;
+  if (!is_streaming(tick) || tick != last_tick_ + 1ms || tick - 1ms * int{kMaxFrameTickCount} >= first_queued_tick_) {
+    due_priority_ = Priority::periodic;
+    send_due_frames(now);
+  }
+  // Only the idle ticks complete a zone's records while another of its substations is idle.
+  const Tick idle_tick =
+      get_next_idle_tick(std::max(tick - 1ms - idle_delay_, last_tick_ < tick ? last_tick_ : Tick{}));
+  if (is_streaming(tick)) {
+    queue_records(std::min(idle_tick, tick), tick);
+    raise_priorities(tick, urgency);
+    // A fixed phase for each substation keeps an area's periodic frames from arriving together after an onset.
+    const std::int64_t period_ms = std::clamp<std::int64_t>(area_.timing.max_frame_hold / 1ms, 1, kMaxBlockTickCount);
+    const std::int64_t tick_number = tick.time_since_epoch().count();
+    if ((tick_number + to_underlying(station_.config.id)) % period_ms == 0) {
+      due_priority_ = Priority::periodic;
+    } else if (tick_number % kPacingTickCount == 0) {
+      due_priority_ = std::min(due_priority_, Priority::paced);
+    }
+  } else if (idle_tick + idle_delay_ == tick && !station_.history.find_records(idle_tick).empty()) {
+    queue_records(idle_tick, idle_tick);
+    send_records(Priority::periodic, now);
+  }
+}
+
+void FrameSender::queue_records(Tick first_tick, Tick last_tick) {
+  last_tick_ = last_tick;
+  first_queued_tick_ = std::min(first_queued_tick_, first_tick);
+  for (Terminal& terminal : terminals_) {
+    terminal.first_queued_tick = std::min(terminal.first_queued_tick, first_tick);
+  }
+}
+
+void FrameSender::discard_frames() {
+  first_queued_tick_ = Tick::max();
+  for (Terminal& terminal : terminals_) {
+    terminal.first_queued_tick = Tick::max();
+    terminal.priority = Priority::periodic;
+  }
+}
+
+bool FrameSender::is_open_end(TerminalId terminal) const {
+  return std::ranges::any_of(open_ends_,
+                             [&](const OpenEndList& ends) { return std::ranges::count(as_span(ends), terminal) > 0; });
+}
+
+void FrameSender::raise_priorities(Tick tick, Urgency urgency) {
+  const std::span<const TerminalRecord> records = station_.history.find_records(tick);
+  is_critical_ |= urgency == Urgency::critical;
+  for (Terminal& terminal : terminals_) {
+    if (terminal.config->remote_substations.empty()) {
+      continue;
+    }
+    if (station_.urgency_detector.is_facing_fault(terminal.index) || is_open_end(terminal.config->id)) {
+      terminal.priority = Priority::immediate;
+    } else if (urgency != Urgency::none) {
+      terminal.priority = std::max(terminal.priority, Priority::paced);
+    }
+  }
+  for (const LocalZone* zone : local_zones_) {
+    raise_zone_priority(*zone, tick, records);
+  }
+  // A master counts a tick as measured unless its first frame says otherwise.
+  for (Terminal& terminal : terminals_) {
+    if (records[terminal.index].is_unmeasured()) {
+      terminal.priority = std::ranges::max_element(terminals_, {}, &Terminal::priority)->priority;
+    }
+  }
+}
+
+void FrameSender::raise_zone_priority(const LocalZone& zone, Tick tick, std::span<const TerminalRecord> records) {
+  StaticVector<const TerminalRecord*, kMaxZoneTerminals> zone_records;
+  for (const std::optional<std::size_t>& index : zone.terminal_indices) {
+    zone_records.push_back(&records[*index]);
+  }
+  if (is_tripping(*zone.config, tick, as_span(zone_records))) {
+    for (Terminal& terminal : terminals_) {
+      if (std::ranges::count(zone.terminal_indices, std::optional(terminal.index)) > 0) {
+        terminal.priority = Priority::immediate;
+      }
+    }
+  }
+}
+
+void FrameSender::send_due_frames(Timestamp now) {
+  const Priority due_priority = std::exchange(due_priority_, Priority::immediate);
+  if (first_queued_tick_ == Tick::max()) {
+    return;
+  }
+  send_records(Priority::immediate, now);
+  is_critical_ = false;
+  if (due_priority == Priority::immediate) {
+    return;
+  }
+  // A periodic frame would give the paced records its own lower class.
+  const bool has_paced_records = std::ranges::count(terminals_, Priority::paced, &Terminal::priority) > 0;
+  if (has_paced_records) {
+    send_records(Priority::paced, now);
+  }
+  if (due_priority == Priority::periodic) {
+    send_records(Priority::periodic, now);
+  }
+}
+
+void FrameSender::send_records(Priority priority, Timestamp now) {
+  frame_.tick = last_tick_;
+  for (Terminal& terminal : terminals_) {
+    if (terminal.priority < priority) {
+      continue;
+    }
+    terminal.priority = Priority::periodic;
+    Tick first_tick = std::exchange(terminal.first_queued_tick, Tick::max());
+    // The history lacks the ticks before a start or a gap.
+    while (first_tick <= last_tick_) {
+      std::size_t tick_count = 0;
+      for (Tick tick = first_tick; tick <= last_tick_ && !station_.history.find_records(tick).empty(); tick += 1ms) {
+        ++tick_count;
+      }
+      add_blocks(terminal, first_tick, tick_count, priority, now);
+      first_tick += std::chrono::milliseconds(tick_count + 1);
+    }
+  }
+  // A substation that has only breakers in the area sends empty frames, which keep its links supervised.
+  if (!frame_.blocks.empty() || (terminals_.empty() && priority == Priority::periodic)) {
+    send_frame(priority, now);
+  }
+  first_queued_tick_ = priority == Priority::periodic ? Tick::max() : first_queued_tick_;
+}
+
+// NOLINTNEXTLINE(misc-no-recursion): each level halves `tick_count`
+void FrameSender::add_blocks(const Terminal& terminal, Tick first_tick, std::size_t tick_count, Priority priority,
+                             Timestamp now) {
+  if (tick_count == 0) {
+    return;
+  }
+  StaticVector<const TerminalRecord*, kMaxBlockTickCount> records;
+  for (Tick tick = first_tick; tick_count <= kMaxBlockTickCount && records.size() < tick_count; tick += 1ms) {
+    records.push_back(&station_.history.find_records(tick)[terminal.index]);
+  }
+  std::optional<RecordBlock> block =
+      records.empty() ? std::nullopt : encode_block(as_span(records), terminal.max_block_size);
+  if (!block) {
+    const std::size_t half = tick_count / 2;
+    add_blocks(terminal, first_tick, half, priority, now);
+    add_blocks(terminal, first_tick + std::chrono::milliseconds(half), tick_count - half, priority, now);
+    return;
+  }
+  const Tick last_tick = first_tick + std::chrono::milliseconds(tick_count - 1);
+  block->tick_offset = static_cast<std::int8_t>((last_tick - frame_.tick).count());
+  // A backward step empties the history, so all records of a block follow it or none does.
+  const TagDomain domain = station_.clock_monitor.get_step_overlap().get_tag_domain(first_tick);
+  for (const NodeId verifier : terminal.config->remote_substations) {
+    block->tags.push_back({verifier, station_.authenticator.compute_block_tag(domain, verifier, frame_.tick, *block)});
+  }
+  while (!try_add_block(frame_, *block)) {
+    // The terminal's blocks stay in one datagram if they can, because a master takes reordered ones for a gap.
+    auto first_kept = std::find_if(frame_.blocks.begin(), frame_.blocks.end(),
+                                   [&](const RecordBlock& other) { return other.terminal == block->terminal; });
+    first_kept = first_kept == frame_.blocks.begin() ? frame_.blocks.end() : first_kept;
+    const decltype(frame_.blocks) kept_blocks(first_kept, frame_.blocks.end());
+    frame_.blocks.erase(first_kept, frame_.blocks.end());
+    send_frame(priority, now);
+    frame_.blocks = kept_blocks;
+  }
+}
+
+TrafficClass FrameSender::select_traffic_class(Priority priority) const {
+  if (priority == Priority::immediate) {
+    return TrafficClass::urgent;
+  }
+  // A congested network drops a stream's periodic frames first. Those with a heartbeat keep a master's run unbroken.
+  const bool is_expendable = priority == Priority::periodic && is_streaming(last_tick_) && !heartbeats_;
+  return is_expendable ? TrafficClass::bulk : TrafficClass::routine;
+}
+
+void FrameSender::send_frame(Priority priority, Timestamp now) {
+  std::array<std::uint8_t, kMaxPayloadSize> buffer;
+  Encoder frame_encoder(buffer);
+  frame_encoder.write_with_type_code(frame_);
+  frame_.blocks.clear();
+  TrafficClass traffic_class = select_traffic_class(priority);
+  for (int count = priority == Priority::immediate && is_critical_ ? kCriticalCopyCount : 1; count > 0; --count) {
+    for (std::size_t index = 0; index < area_.masters.size(); ++index) {
+      Encoder encoder = frame_encoder;
+      if (heartbeats_) {
+        encoder.write_with_type_code((*heartbeats_)[index]);
+      }
+      station_.endpoint.send_payload(area_.masters[index], (encoder.is_valid() ? encoder : frame_encoder).get_bytes(),
+                                     traffic_class, now);
+      if (!encoder.is_valid()) {
+        station_.endpoint.send_message(area_.masters[index], (*heartbeats_)[index], now);
+      }
+    }
+    heartbeats_.reset();
+    // A copy must not delay the next tick's frame.
+    traffic_class = TrafficClass::bulk;
+  }
+}
+
+void FrameSender::queue_heartbeats(const std::array<SubstationHeartbeat, 2>& heartbeats, Timestamp now) {
+  // No frame has taken the previous heartbeats, so the measurement source is silent.
+  for (std::size_t index = 0; heartbeats_ && index < heartbeats.size(); ++index) {
+    station_.endpoint.send_message(area_.masters[index], heartbeats[index], now);
+  }
+  heartbeats_ = heartbeats;
+}
+
+}  // namespace wabp

@@ -1,0 +1,78 @@
+#pragma once
+
+#include "node/substation/local_zone.hpp"
+#include "node/substation/station_services.hpp"
+
+namespace wabp {
+
+/// Sends the records that one area's zones require to both of its masters; see docs/wire-format.md.
+class FrameSender {
+ public:
+  FrameSender(StationServices& station, const AreaConfig& area, const std::vector<LocalZone>& zones);
+
+  /// Queues or sends the records that are due once the history holds `tick`.
+  void on_tick(Tick tick, Urgency urgency, Epoch epoch, Timestamp now);
+  /// Sends the queued records whose priority is due.
+  void send_due_frames(Timestamp now);
+  /// `heartbeats` are in the order of AreaConfig::masters. They share the next datagram of frames if it has room.
+  void queue_heartbeats(const std::array<SubstationHeartbeat, 2>& heartbeats, Timestamp now);
+  void discard_frames();
+  void extend_streaming(Tick until) { stream_until_ = std::max(stream_until_, until); }
+  void set_open_ends(std::size_t master_index, const OpenEndList& open_ends) { open_ends_[master_index] = open_ends; }
+
+  /// Returns the first tick after `tick` at which a datagram may be due.
+  Tick get_next_send_tick(Tick tick) const;
+
+ private:
+  /// When a terminal's queued records are sent, in ascending order of priority.
+  enum class Priority : std::uint8_t {
+    periodic,
+    /// They may complete the decision on a weak or overlapping fault.
+    paced,
+    immediate
+  };
+
+  struct Terminal {
+    const TerminalConfig* config = nullptr;
+    /// In SubstationConfig::terminals.
+    std::size_t index = 0;
+    std::size_t max_block_size = kMaxBlockSize;
+    /// The records from this tick to `last_tick_` are queued.
+    Tick first_queued_tick = Tick::max();
+    Priority priority = Priority::periodic;
+  };
+
+  bool is_streaming(Tick tick) const { return tick < stream_until_ || station_.monitor.is_picked_up(); }
+  bool is_open_end(TerminalId terminal) const;
+  /// Queues the records from `first_tick` to `last_tick`.
+  void queue_records(Tick first_tick, Tick last_tick);
+  void raise_priorities(Tick tick, Urgency urgency);
+  void raise_zone_priority(const LocalZone& zone, Tick tick, std::span<const TerminalRecord> records);
+  /// Sends the queued records of the terminals that have at least `priority`.
+  void send_records(Priority priority, Timestamp now);
+  /// Adds the terminal's records of `tick_count` ticks to `frame_`, in as few blocks as its size limit allows.
+  void add_blocks(const Terminal& terminal, Tick first_tick, std::size_t tick_count, Priority priority, Timestamp now);
+  TrafficClass select_traffic_class(Priority priority) const;
+  void send_frame(Priority priority, Timestamp now);
+
+  StationServices& station_;
+  const AreaConfig& area_;
+  /// The zones whose terminals are all in this substation.
+  std::vector<const LocalZone*> local_zones_;
+  std::vector<Terminal> terminals_;
+  /// An idle frame is sent this long after its tick, so that an area's idle frames do not arrive in one burst.
+  std::chrono::milliseconds idle_delay_;
+  Tick stream_until_;
+  std::array<OpenEndList, 2> open_ends_;
+  /// The latest tick that was queued, and the earliest that may still be.
+  Tick last_tick_;
+  Tick first_queued_tick_ = Tick::max();
+  Frame frame_;
+  std::optional<std::array<SubstationHeartbeat, 2>> heartbeats_;
+  /// The lowest priority that send_due_frames() sends.
+  Priority due_priority_ = Priority::immediate;
+  /// A queued tick had Urgency::critical.
+  bool is_critical_ = false;
+};
+
+}  // namespace wabp

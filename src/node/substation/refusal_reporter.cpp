@@ -1,0 +1,204 @@
+#include "node/substation/refusal_reporter.hpp"
+
+#include "protection/rule/fault_rule.hpp"
+
+namespace wabp {
+namespace {
+
+/// A master has received every frame of a window this long after it closes.
+constexpr Duration kMasterReportDelay = 30ms;
+/// The last heartbeat without the alarm may wait for a frame, and then has to expire.
+constexpr Duration kAnnouncementTime = kHeartbeatInterval + kHeartbeatLifetime;
+/// Allows for three lost heartbeats in a row.
+constexpr Duration kHeartbeatTimeout = 5 * kHeartbeatInterval;
+/// Allows for one lost heartbeat of each master.
+constexpr Duration kJointSilenceTimeout = 2 * kHeartbeatInterval + 5ms;
+/// Longest wait for a master's disk.
+constexpr Duration kMaxReportDelay = 2s;
+constexpr std::size_t kSuspectsPerZone = 16;
+
+}  // namespace
+
+RefusalReporter::RefusalReporter(StationServices& station, const AreaConfig& area, const std::vector<LocalZone>& zones,
+                                 const CommandExecutor& executor, CoverageReporter& coverage, Timestamp started_at)
+    : station_(station),
+      area_(area),
+      zones_(zones),
+      executor_(executor),
+      coverage_(coverage),
+      covered_until_(zones.size()),
+      is_zone_shared_(zones.size(), {true, true}),
+      masters_heard_at_{started_at, {}} {
+  suspects_.reserve(kSuspectsPerZone * zones.size());
+}
+
+void RefusalReporter::on_records(Tick tick, std::span<const TerminalRecord> records) {
+  if (tick <= std::exchange(last_tick_, tick)) {
+    // A window that a wrong clock dated must not suppress a pickup when its ticks repeat.
+    for (Tick& covered_until : covered_until_) {
+      covered_until = std::min(covered_until, tick);
+    }
+  }
+  if (!station_.monitor.is_picked_up()) {
+    return;
+  }
+  for (std::size_t zone_index = 0; zone_index < zones_.size(); ++zone_index) {
+    detect_suspect(zone_index, tick, records);
+  }
+  coverage_.on_pickup(tick);
+}
+
+void RefusalReporter::detect_suspect(std::size_t zone_index, Tick tick, std::span<const TerminalRecord> records) {
+  const ZoneConfig& zone = *zones_[zone_index].config;
+  StaticVector<const TerminalRecord*, kMaxZoneTerminals> zone_records;
+  for (const std::optional<std::size_t>& index : zones_[zone_index].terminal_indices) {
+    zone_records.push_back(index ? &records[*index] : nullptr);
+  }
+  if (const auto window = evaluate_zone(zone.id, zone.kind, zone.settings, tick, as_span(zone_records)).window) {
+    add_suspect(zone_index, *window, tick);
+  }
+}
+
+void RefusalReporter::add_suspect(std::size_t zone_index, const Window& window, Tick tick) {
+  // Consecutive suspect windows cover a long pickup, because a second fault may begin during it.
+  Tick& covered_until = covered_until_[zone_index];
+  if (tick < covered_until) {
+    return;
+  }
+  if (suspects_.size() == suspects_.capacity()) {
+    refuse_suspect(suspects_.front(), tick);
+    suspects_.erase(suspects_.begin());
+  }
+  const Window suspect_window{window.zone, window.stage, tick};
+  const Timestamp close_at = get_window_close_time(suspect_window, zones_[zone_index].config->settings, area_.timing);
+  covered_until = to_tick(close_at);
+  coverage_.on_suspect({tick, covered_until});
+  suspects_.push_back({zone_index, suspect_window, close_at, std::ranges::max(masters_heard_at_) + kHeartbeatTimeout,
+                       get_clock_error(), station_.clock_monitor.is_good() && tick >= repeated_until_});
+}
+
+Duration RefusalReporter::get_clock_error() const {
+  const Duration step = station_.clock_monitor.estimate_error();
+  return std::chrono::abs(step) >= kMaxTickRegression ? step : Duration{};
+}
+
+void RefusalReporter::update_shared_zones(std::size_t master_index, const MasterHeartbeat& heartbeat) {
+  const bool is_digest_equal = std::ranges::count(compute_zone_digests(zones_), heartbeat.zone_digest) > 0;
+  for (std::size_t index = 0; index < zones_.size(); ++index) {
+    is_zone_shared_[index][master_index] = is_digest_equal || zones_[index].is_listed(as_span(heartbeat.zone_hashes));
+  }
+}
+
+std::optional<TickInterval> RefusalReporter::find_unshared_quiet_interval(std::size_t master_index) const {
+  std::optional<TickInterval> interval;
+  for (std::size_t index = 0; index < zones_.size(); ++index) {
+    if (!is_zone_shared_[index][master_index]) {
+      interval = {std::max(interval.value_or(TickInterval{}).from, covered_until_[index]), last_tick_};
+    }
+  }
+  return interval;
+}
+
+void RefusalReporter::on_heartbeat(const Envelope& envelope, const MasterHeartbeat& heartbeat) {
+  if (heartbeat.holds_authority) {
+    holder_heard_at_ = envelope.received_at;
+  }
+  const std::size_t master_index = get_master_index(area_, envelope.sender);
+  update_shared_zones(master_index, heartbeat);
+  if (!heartbeat.is_clock_good) {
+    return;
+  }
+  masters_heard_at_[master_index] = envelope.received_at;
+  confirmed_until_[master_index] = heartbeat.reported_until;
+  // A master's coverage begins one checkpoint into a run of frames.
+  const Tick observed_from = heartbeat.reported_from + kCheckpointInterval;
+  const auto is_observed = [&](const FaultCandidate& suspect) {
+    return is_zone_shared_[suspect.zone_index][master_index] && observed_from <= suspect.window.start;
+  };
+  const auto has_holder = [&](const FaultCandidate& suspect) { return holder_heard_at_ >= suspect.window.start; };
+  coverage_.on_master_coverage({heartbeat.reported_from, heartbeat.reported_until});
+  std::erase_if(suspects_, [&](const FaultCandidate& suspect) {
+    const bool is_confirmed = is_observed(suspect) && has_holder(suspect) &&
+                              heartbeat.reported_until >= suspect.close_at + kMasterReportDelay;
+    if (is_confirmed) {
+      coverage_.on_delegated_report({suspect.window.start, to_tick(suspect.close_at)});
+    }
+    return is_confirmed;
+  });
+  // The master observes these windows, and its report is not yet durable.
+  for (FaultCandidate& suspect : suspects_) {
+    if (is_observed(suspect)) {
+      const Timestamp latest_report = suspect.close_at + (has_holder(suspect) ? kMaxReportDelay : kHeartbeatTimeout);
+      suspect.report_at =
+          std::max(suspect.report_at, std::min(envelope.received_at + kHeartbeatTimeout, latest_report));
+    }
+  }
+}
+
+void RefusalReporter::on_timer(Timestamp now, Timestamp drained_until) {
+  std::erase_if(suspects_, [&](const FaultCandidate& suspect) {
+    // A pickup this close to an execution belongs to the fault that was tripped.
+    const Timestamp executed_at = executor_.get_last_execution_time(suspect.zone_index);
+    if (std::chrono::abs(executed_at - suspect.window.start) <= 2 * area_.timing.window_length) {
+      return true;
+    }
+    if (drained_until < std::min(suspect.report_at, get_silence_deadline())) {
+      return false;
+    }
+    refuse_suspect(suspect, now);
+    return true;
+  });
+}
+
+void RefusalReporter::on_clock_fault(Timestamp now) {
+  repeated_until_ = std::max(repeated_until_, last_tick_);
+  masters_heard_at_ = {now, {}};
+  holder_heard_at_ = std::min(holder_heard_at_, now);
+  last_refusal_at_ = std::min(last_refusal_at_, now);
+  for (FaultCandidate& suspect : suspects_) {
+    suspect.report_at = now + area_.timing.window_length + kHeartbeatTimeout;
+    suspect.is_date_reliable = false;
+  }
+}
+
+Timestamp RefusalReporter::get_silence_deadline() const {
+  const auto [earlier, later] = std::ranges::minmax(masters_heard_at_);
+  return later + (later - earlier < kJointSilenceTimeout ? kJointSilenceTimeout : kHeartbeatTimeout);
+}
+
+void RefusalReporter::refuse_suspect(const FaultCandidate& suspect, Timestamp now) {
+  last_refusal_at_ = now;
+  Refusal refusal{suspect.window, RefusalReason::no_holder};
+  if (std::ranges::count(is_zone_shared_[suspect.zone_index], false) > 0) {
+    refusal.reason = RefusalReason::config_mismatch;
+  } else if (!suspect.is_date_reliable) {
+    // The masters' coverage of a wrong or repeated date must not supersede the refusal.
+    refusal.reason = RefusalReason::bad_quality;
+  }
+  refusal.window.start = to_tick(suspect.window.start - suspect.clock_error);
+  const Timestamp final_at = std::max(refusal.window.start + get_deferral_time(area_.timing),
+                                      now - get_clock_error() + kAnnouncementTime + area_.timing.command_deadline);
+  station_.log.append_entry(RefusalEntry{station_.config.id, refusal, final_at});
+  coverage_.on_own_report(to_tick(suspect.close_at - suspect.clock_error));
+}
+
+Tick RefusalReporter::get_first_pending_start() const {
+  // After a backward clock step, the oldest suspect is not the earliest.
+  Tick start = Tick::max();
+  for (const FaultCandidate& suspect : suspects_) {
+    start = std::min(start, suspect.window.start);
+  }
+  return start;
+}
+
+bool RefusalReporter::has_recent_refusal(Timestamp now) const {
+  return now < last_refusal_at_ + kAnnouncementTime + area_.timing.command_deadline;
+}
+
+bool RefusalReporter::has_unconfirmed_suspect() const {
+  return !suspects_.empty() && suspects_.back().window.start > std::ranges::max(confirmed_until_);
+}
+
+bool RefusalReporter::is_holder_silent(Timestamp now) const { return now - holder_heard_at_ > kHeartbeatTimeout; }
+
+}  // namespace wabp

@@ -1,0 +1,73 @@
+#pragma once
+
+#include "node/substation/command_executor.hpp"
+#include "node/substation/coverage_reporter.hpp"
+
+namespace wabp {
+
+/// Logs a refusal for each possible fault in one area's zones that no master can be expected to report.
+class RefusalReporter {
+ public:
+  RefusalReporter(StationServices& station, const AreaConfig& area, const std::vector<LocalZone>& zones,
+                  const CommandExecutor& executor, CoverageReporter& coverage, Timestamp started_at);
+
+  /// Call it for every tick that the substation measures.
+  void on_records(Tick tick, std::span<const TerminalRecord> records);
+  void on_heartbeat(const Envelope& envelope, const MasterHeartbeat& heartbeat);
+  void on_timer(Timestamp now, Timestamp drained_until);
+  void on_clock_fault(Timestamp now);
+  bool is_holder_silent(Timestamp now) const;
+  /// Returns whether the heartbeats must raise Alarm::no_holder, so that the masters allow for a refusal.
+  bool has_recent_refusal(Timestamp now) const;
+  /// Returns whether no master has confirmed the first frames of a possible fault, so that only this process knows it.
+  bool has_unconfirmed_suspect() const;
+  /// Returns the start of the earliest suspect that is neither reported nor confirmed; Tick::max() if there is none.
+  Tick get_first_pending_start() const;
+  /// Returns SubstationHeartbeat::unshared_quiet_interval.
+  std::optional<TickInterval> find_unshared_quiet_interval(std::size_t master_index) const;
+
+ private:
+  struct FaultCandidate {
+    std::size_t zone_index = 0;
+    Window window;
+    Timestamp close_at;
+    Timestamp report_at;
+    /// get_clock_error() at the window's start.
+    Duration clock_error{};
+    /// The clock has been trusted since then, and the ticks were no repetition.
+    bool is_date_reliable = false;
+  };
+
+  void detect_suspect(std::size_t zone_index, Tick tick, std::span<const TerminalRecord> records);
+  void add_suspect(std::size_t zone_index, const Window& window, Tick tick);
+  /// Returns when the masters' silence becomes too long to be explained by lost heartbeats.
+  Timestamp get_silence_deadline() const;
+  void update_shared_zones(std::size_t master_index, const MasterHeartbeat& heartbeat);
+  /// Returns how far distrusted steps have put the clock ahead, or 0 if that is less than kMaxTickRegression either
+  /// way.
+  Duration get_clock_error() const;
+  void refuse_suspect(const FaultCandidate& suspect, Timestamp now);
+
+  StationServices& station_;
+  const AreaConfig& area_;
+  const std::vector<LocalZone>& zones_;
+  const CommandExecutor& executor_;
+  CoverageReporter& coverage_;
+  /// For each of `zones_`, when its latest suspect window closes.
+  std::vector<Tick> covered_until_;
+  /// For each of `zones_`, whether each master has the same zone, as far as its heartbeats have shown.
+  std::vector<std::array<bool, 2>> is_zone_shared_;
+  Tick last_tick_;
+  /// The highest tick before a clock fault.
+  Tick repeated_until_;
+  /// Oldest first.
+  std::vector<FaultCandidate> suspects_;
+  Timestamp holder_heard_at_;
+  /// Each master's latest MasterHeartbeat::reported_until.
+  std::array<Tick, 2> confirmed_until_{};
+  /// Each master's latest heartbeat with a good clock.
+  std::array<Timestamp, 2> masters_heard_at_;
+  Timestamp last_refusal_at_;
+};
+
+}  // namespace wabp

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <memory>
+
+#include "node/substation/area_member.hpp"
+#include "node/substation/urgency_detector.hpp"
+
+namespace wabp {
+
+/// The state machine of one substation. It does not allocate after construction.
+class Substation final : public Node {
+ public:
+  /// All arguments but `keys` and `start` must outlive the substation.
+  Substation(const SubstationConfig& config, const KeyRing& keys, Transport& transport, LogService& log,
+             MeasurementSource& measurement_source, BreakerDriver& breaker_driver, const ClockReading& start);
+  Substation(const Substation&) = delete;
+  Substation& operator=(const Substation&) = delete;
+
+  void on_datagram(ByteSpan datagram, Timestamp received_at, const ClockReading& clock,
+                   NetworkIndex network = 0) override;
+  void on_timer(const ClockReading& clock, Timestamp drained_until) override;
+  Timestamp get_next_deadline() const override;
+
+  /// Describes the state at the latest event.
+  void fill_status(SubstationStatus& status) const;
+
+  /// False while a window may be open or a breaker-failure timer may run; a snapshot holds neither.
+  bool is_replaceable() const;
+  /// `measurements` are the latest that the substation has read. Call it last: it closes the logged coverage.
+  SubstationSnapshot make_snapshot(std::vector<PackedMeasurement> measurements);
+  /// Call before the first event.
+  void restore_snapshot(const SubstationSnapshot& snapshot);
+
+ private:
+  /// Sets all that does not depend on an area.
+  void fill_station_status(SubstationStatus& status) const;
+  void update_clock(const ClockReading& clock);
+  /// `master_area` is the area of which the sender is a master, or nullptr. Returns false for an unexpected message.
+  template <class T>
+  bool on_message(const Envelope& envelope, AreaMember* master_area, const T& message);
+  /// Returns false unless `datagram` is from `master` to another substation of `area`.
+  bool relay_datagram(NodeId master, const AreaConfig& area, ByteSpan datagram);
+  /// Keeps a stored order if it was given to an area that the substation has left.
+  /// Logs an EpochEntry at the start and with the first epoch.
+  void log_epoch();
+  /// Returns false if `tick` repeats an earlier one and must be skipped. After a large regression it resets the
+  /// monitor.
+  bool admit_tick(Tick tick);
+  std::span<const TerminalRecord> monitor_measurement(const Measurement& measurement, bool is_clock_good);
+  void process_measurement(const Measurement& measurement);
+
+  StationServices station_;
+  Transport& transport_;
+  MeasurementSource& measurement_source_;
+  std::vector<std::unique_ptr<AreaMember>> members_;
+  Timestamp now_;
+  /// The latest tick that was read, and the highest for which records were made.
+  Tick last_read_tick_;
+  Tick last_recorded_tick_;
+  /// The measured time after a backward step for which the monitor's references are still from before it.
+  Duration remaining_step_time_{};
+  /// Whether the latest EpochEntry has an epoch.
+  std::optional<bool> has_logged_epoch_;
+  Duration next_heartbeat_monotonic_{};
+};
+
+}  // namespace wabp

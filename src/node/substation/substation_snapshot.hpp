@@ -1,0 +1,40 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "common/core/operator_order.hpp"
+#include "common/core/terminal_record.hpp"
+#include "node/substation/packed_measurement.hpp"
+
+namespace wabp {
+
+/// What a substation process passes to its replacement, so that protection does not pause.
+struct SubstationSnapshot {
+  struct AreaState {
+    AreaId area{};
+    Epoch epoch{};
+    bool has_all_orders = false;
+    /// See CoverageReporter::close_interval().
+    std::optional<Tick> covered_until;
+  };
+
+  struct TickRecords {
+    Tick tick;
+    std::vector<TerminalRecord> records;
+  };
+
+  bool is_clock_good = false;
+  std::vector<AreaState> areas;
+  std::vector<SignedOrder> orders;
+  /// Of `measurements` and `records`.
+  MeasurementLayout layout;
+  /// Oldest first.
+  std::vector<PackedMeasurement> measurements;
+  /// The latest records as they were sent, on which a command in flight may rest.
+  std::vector<TickRecords> records;
+  /// The last stNum of the GOOSE trip data set, or 0.
+  std::uint32_t goose_st_num = 0;
+};
+
+}  // namespace wabp

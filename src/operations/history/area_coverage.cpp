@@ -1,0 +1,167 @@
+#include "operations/history/area_coverage.hpp"
+
+#include "operations/history/legacy_coverage.hpp"
+#include "operations/history/repeated_coverage.hpp"
+
+namespace wabp {
+namespace {
+
+/// The gaps that one event causes in several substations differ by less than this at each end.
+constexpr auto kJoinTolerance = 100ms;
+/// A substation of a new area that starts later than this after the first master has a gap.
+constexpr auto kMaxStartupTime = 1min;
+
+/// `gaps` is sorted by start. Each joined gap encloses its members.
+std::vector<CoverageGap> join_gaps(const std::vector<CoverageGap>& gaps) {
+  std::vector<CoverageGap> joined;
+  // The first member of each joined gap, by its start, with its end and the index in `joined`.
+  std::multimap<Tick, std::pair<Tick, std::size_t>> first_members;
+  for (const CoverageGap& gap : gaps) {
+    const auto match = std::find_if(
+        first_members.lower_bound(gap.ticks.from - kJoinTolerance), first_members.end(),
+        [&](const auto& member) { return std::chrono::abs(member.second.first - gap.ticks.until) <= kJoinTolerance; });
+    if (match == first_members.end()) {
+      first_members.emplace(gap.ticks.from, std::pair(gap.ticks.until, joined.size()));
+      joined.push_back(gap);
+    } else {
+      CoverageGap& target = joined[match->second.second];
+      target.ticks.until = std::max(target.ticks.until, gap.ticks.until);
+      target.substations.insert(gap.substations.begin(), gap.substations.end());
+    }
+  }
+  return joined;
+}
+
+}  // namespace
+
+void AreaCoverage::add_entries(std::span<const CoverageEntry> entries, NodeId master, Tick covered_until,
+                               Tick extended_entry_end) {
+  Tick latest_own_end;
+  for (const CoverageEntry& entry : entries) {
+    latest_own_end = entry.reporter == master ? std::max(latest_own_end, entry.until) : latest_own_end;
+  }
+  const HostBoots boots(entries);
+  const MisdatedCoverage misdated(entries, boots);
+  const Tick extended_end = extended_entry_end == Tick{} ? latest_own_end : extended_entry_end;
+  for (const CoverageEntry& entry : entries) {
+    const bool is_extended = entry.reporter == master && entry.until == extended_end;
+    add_entry(entry, misdated, is_extended ? std::max(entry.until, covered_until) : entry.until);
+  }
+  for (const NodeGaps& node_gaps : {find_overwritten_gaps(entries), find_overwritten_restarts(entries),
+                                    boots.find_overwritten_outages(), boots.find_unverified_times()}) {
+    for (const auto& [substation, gaps] : node_gaps) {
+      for (const TickInterval& gap : gaps) {
+        overwritten_gaps_[substation] += make_interval(gap.from, gap.until);
+      }
+    }
+  }
+}
+
+void AreaCoverage::add_entry(const CoverageEntry& entry, const MisdatedCoverage& misdated, Tick until) {
+  Tick earliest_from = until;
+  std::optional<Tick> orders_from;
+  for (const auto& [substation, from] : entry.substations) {
+    earliest_from = std::min(earliest_from, from);
+    if (substation == kMasterServiceId) {
+      orders_from = from;
+    } else if (substation == kOwnOrdersId) {
+      const Tick service_from = entry.substations.front().from;
+      const Tick valid_from = misdated.find_valid_start(entry, std::max(from, service_from));
+      own_orders_.add_interval(entry.reporter, service_from, {valid_from > service_from ? valid_from : from, until});
+    } else if (substation == kRevokedCoverageId) {
+      covered_ticks_[substation] += make_interval(from, until);
+    } else if (is_covered_substation(substation) || substation == kLegacyPeriodId) {
+      (substation == kLegacyPeriodId ? legacy_ticks_ : covered_ticks_[substation]) +=
+          make_interval(misdated.find_valid_start(entry, from), until);
+      if (substation != entry.reporter) {
+        master_ticks_[substation] += make_interval(misdated.find_valid_start(entry, from), until);
+      }
+    }
+  }
+  const auto members = as_span(entry.substations);
+  const bool is_by_master = std::ranges::count(members, entry.reporter, &CoveredSubstation::substation) == 0;
+  if (is_by_master || entry.reporter == kLegacyPeriodId) {
+    end_ = std::max(end_.value_or(until), until);
+  }
+  if (is_by_master) {
+    const auto service = std::ranges::find(members, kMasterServiceId, &CoveredSubstation::substation);
+    const Tick service_from = service != members.end() ? service->from : earliest_from;
+    covered_ticks_[kMasterServiceId] +=
+        make_interval(misdated.find_valid_start(entry, orders_from.value_or(service_from)), until);
+    service_start_ = std::min(service_start_, service_from);
+  }
+}
+
+void AreaCoverage::add_outage(NodeId substation, TickInterval ticks) {
+  outages_[substation] += make_interval(ticks.from, ticks.until);
+  // Such a log does not show whether the masters ran meanwhile.
+  outages_[kMasterServiceId] += make_interval(ticks.from, ticks.until);
+  legacy_ticks_ += make_interval(ticks.from, ticks.until);
+  end_ = std::max(end_.value_or(ticks.until), ticks.until);
+}
+
+TickSet AreaCoverage::find_covered_ticks(NodeId substation) const {
+  if (substation == kOwnOrdersId) {
+    return find_covered_ticks(kMasterServiceId) + own_orders_.find_running_ticks();
+  }
+  TickSet ticks = legacy_ticks_ - make_interval(service_start_, Tick::max());
+  if (const auto outage = outages_.find(substation); outage != outages_.end()) {
+    ticks -= outage->second;
+  }
+  if (const auto covered = covered_ticks_.find(substation); covered != covered_ticks_.end()) {
+    ticks += covered->second;
+  }
+  if (substation == kMasterServiceId) {
+    ticks += own_orders_.find_complete_ticks();
+  }
+  if (const auto revoked = covered_ticks_.find(kRevokedCoverageId); revoked != covered_ticks_.end()) {
+    ticks -= revoked->second;
+  }
+  if (const auto gaps = overwritten_gaps_.find(substation); gaps != overwritten_gaps_.end()) {
+    ticks -= gaps->second;
+  }
+  return ticks;
+}
+
+bool AreaCoverage::is_covered_by_masters(NodeId substation, TickInterval ticks) const {
+  const auto covered = master_ticks_.find(substation);
+  const auto interval = make_interval(ticks.from, ticks.until);
+  // The second condition excludes revoked and overwritten time.
+  return covered != master_ticks_.end() && boost::icl::contains(covered->second, interval) &&
+         boost::icl::contains(find_covered_ticks(substation), interval);
+}
+
+std::optional<Tick> AreaCoverage::find_start(const std::set<NodeId>& substations) const {
+  std::optional<Tick> latest_start;
+  Tick start = service_start_ == Tick::max() ? Tick::max() : service_start_ + kMaxStartupTime;
+  for (const NodeId substation : substations) {
+    if (const TickSet ticks = find_covered_ticks(substation); !ticks.empty()) {
+      latest_start = std::max(latest_start.value_or(Tick::min()), Tick{ticks.begin()->lower() * 1ms});
+      start = std::min(start, Tick{ticks.begin()->upper() * 1ms});
+    }
+  }
+  start = std::min(start, latest_start.value_or(service_start_));
+  if (!legacy_ticks_.empty()) {
+    start = std::min(start, Tick{legacy_ticks_.begin()->lower() * 1ms});
+  }
+  // A master ran before the earliest start in these logs, so earlier logs are lost.
+  if (first_activity_ < service_start_) {
+    start = std::min(start, first_activity_);
+  }
+  return start == Tick::max() ? std::nullopt : std::optional(start);
+}
+
+std::vector<CoverageGap> AreaCoverage::find_gaps(const std::set<NodeId>& substations, TickInterval range) const {
+  std::vector<CoverageGap> gaps;
+  for (const NodeId substation : substations) {
+    for (const auto& interval : TickSet(make_interval(range.from, range.until)) - find_covered_ticks(substation)) {
+      gaps.push_back({{Tick{interval.lower() * 1ms}, Tick{interval.upper() * 1ms}}, {substation}});
+    }
+  }
+  std::ranges::stable_sort(gaps, {}, [](const CoverageGap& gap) { return gap.ticks.from; });
+  gaps = join_gaps(gaps);
+  std::ranges::reverse(gaps);
+  return gaps;
+}
+
+}  // namespace wabp

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+
+#include "common/core/log_entry.hpp"
+#include "operations/history/misdated_coverage.hpp"
+#include "operations/history/own_order_coverage.hpp"
+#include "operations/history/tick_set.hpp"
+
+namespace wabp {
+
+/// A time in which the logs may lack faults in the zones of `substations`.
+struct CoverageGap {
+  TickInterval ticks;
+  std::set<NodeId> substations;
+};
+
+/// Derives the gaps in one area's history from the intervals that its nodes logged; see docs/refusals.md.
+class AreaCoverage {
+ public:
+  /// Adds the entries of the log of `master`. Its own ones that end at `extended_entry_end`, by default those that end
+  /// last, hold until `covered_until`, if that is later.
+  void add_entries(std::span<const CoverageEntry> entries, NodeId master, Tick covered_until,
+                   Tick extended_entry_end = {});
+  /// Adds a time that `substation` refused as its own outage, as releases up to 0.4.0 did.
+  void add_outage(NodeId substation, TickInterval ticks);
+  /// Adds evidence that a master of the area ran at `tick`.
+  void add_activity(Tick tick) { first_activity_ = std::min(first_activity_, tick); }
+
+  /// Returns where the history of `substations` starts, or nullopt if nothing is known of it. The nodes of a new area
+  /// start one after another, so that is when the last was first covered, unless there is a sign of earlier service.
+  std::optional<Tick> find_start(const std::set<NodeId>& substations) const;
+  /// Returns the end of the latest entry that a master wrote; nullopt if there is none.
+  std::optional<Tick> find_end() const { return end_; }
+  /// Returns the gaps of `substations` inside `range`, newest first. Gaps with about the same start and end are joined.
+  std::vector<CoverageGap> find_gaps(const std::set<NodeId>& substations, TickInterval range) const;
+  /// Returns the times inside `range` at which no master is known to have run, newest first.
+  std::vector<CoverageGap> find_master_outages(TickInterval range) const { return find_gaps({kOwnOrdersId}, range); }
+  /// Returns whether the masters received the frames of `substation` throughout `ticks`, and logged every report of
+  /// them.
+  bool is_covered_by_masters(NodeId substation, TickInterval ticks) const;
+
+ private:
+  void add_entry(const CoverageEntry& entry, const MisdatedCoverage& misdated, Tick until);
+  TickSet find_covered_ticks(NodeId substation) const;
+
+  std::map<NodeId, TickSet> covered_ticks_;
+  /// The part of `covered_ticks_` that masters have logged.
+  std::map<NodeId, TickSet> master_ticks_;
+  std::map<NodeId, TickSet> overwritten_gaps_;
+  std::map<NodeId, TickSet> outages_;
+  OwnOrderCoverage own_orders_;
+  /// The time in which releases up to 0.4.0 wrote the logs.
+  TickSet legacy_ticks_;
+  /// The earliest start of a master that the logs record.
+  Tick service_start_ = Tick::max();
+  Tick first_activity_ = Tick::max();
+  std::optional<Tick> end_;
+};
+
+}  // namespace wabp

@@ -1,0 +1,147 @@
+#include "operations/history/audit_trail.hpp"
+
+#include <arpa/inet.h>
+
+#include "operations/history/text_formats.hpp"
+#include "protocol/orders/target_location.hpp"
+
+namespace wabp {
+namespace {
+
+bool has_order_target(const AreaCatalog& catalog, const OperatorOrder& order) {
+  const bool has_id = order.scope == OrderScope::zone
+                          ? catalog.find_zone(ZoneId{order.target}) != nullptr
+                          : order.scope != OrderScope::breaker || catalog.has_terminal(TerminalId{order.target});
+  return has_id && !targets_other_plant(order, catalog.get_master().zones);
+}
+
+std::string get_target_name(const AreaCatalog& catalog, const OperatorOrder& order) {
+  if (order.action == OrderAction::handover) {
+    return catalog.get_node_name(static_cast<NodeId>(order.target));
+  }
+  if (!has_order_target(catalog, order)) {
+    return (order.scope == OrderScope::breaker ? "unknown/" : "") + std::to_string(order.target);
+  }
+  if (order.scope == OrderScope::zone) {
+    return catalog.find_zone(ZoneId{order.target})->name;
+  }
+  return order.scope == OrderScope::breaker ? catalog.get_terminal_name(TerminalId{order.target}) : "";
+}
+
+/// Returns the catalog in which the order's target had its name at `time`.
+const AreaCatalog& find_order_catalog(const MergedHistory& history, const HistorySource& source,
+                                      const OperatorOrder& order, Timestamp time) {
+  return history.get_catalogs(source.catalog->get_area().id).find_catalog(time, [&](const AreaCatalog& catalog) {
+    return has_order_target(catalog, order);
+  });
+}
+
+template <class Entry>
+std::vector<Entry> read_entries(const HistorySource& source, Tick first, Tick last) {
+  FaultHistory history;
+  for (std::optional<Tick> next_tick = first; next_tick;) {
+    LogPage page = source.read_page({.first = *next_tick, .last = last, .includes_local_entries = true});
+    for (PageEntry& entry : page.entries) {
+      history.entries.insert(std::move(entry.bytes));
+    }
+    next_tick = page.next_tick;
+  }
+  return history.get_entries<Entry>();
+}
+
+template <class Entry>
+std::vector<Entry> read_entries_at(const HistorySource& source, Tick tick) {
+  return read_entries<Entry>(source, tick, tick);
+}
+
+OrderedJson describe_rejection(const AreaCatalog& catalog, const RejectedOrderEntry& entry) {
+  OrderedJson description = describe_order(catalog, entry.signed_order.order);
+  description.update({{"time", format_time(entry.time)},
+                      {"issued_at", description["time"]},
+                      {"master", catalog.get_node_name(entry.master)},
+                      {"client", ::inet_ntoa({htonl(entry.client_host)})},
+                      {"result", get_name(entry.result)},
+                      {"omitted", entry.omitted_count}});
+  return description;
+}
+
+}  // namespace
+
+OrderedJson describe_order(const AreaCatalog& catalog, const OperatorOrder& order) {
+  return {{"time", format_time(order.issued_at)},
+          {"area", to_underlying(order.area)},
+          {"operator", std::string(order.operator_name.begin(), order.operator_name.end())},
+          {"action", get_name(order.action)},
+          {"scope", get_name(order.scope)},
+          {"target", get_target_name(catalog, order)},
+          {"reason", std::string(order.reason.begin(), order.reason.end())}};
+}
+
+OrderedJson describe_trip_test(const AreaCatalog& catalog, const TripTestEntry& test) {
+  return {{"order_time", format_time(test.order_issued_at)},
+          {"master", catalog.get_node_name(test.master)},
+          {"substation", catalog.get_node_name(test.substation)},
+          {"result", test.verdict == Verdict::executed ? "passed" : get_name(test.verdict)},
+          {"latency_ms", to_milliseconds(test.latency)}};
+}
+
+OrderedJson read_audit_trail(MergedHistory& history) {
+  struct AuditedOrder {
+    OrderedJson description;
+    std::map<std::pair<NodeId, NodeId>, OrderedJson> path_tests;
+  };
+  std::map<std::pair<Timestamp, decltype(SignedOrder::signature)>, AuditedOrder, std::greater<>> orders;
+  for (const HistorySource& source : history.get_readable_sources()) {
+    for (const OrderEntry& entry : read_entries_at<OrderEntry>(source, kReplayKey.tick)) {
+      const OperatorOrder& order = entry.signed_order.order;
+      AuditedOrder& audited = orders[{order.issued_at, entry.signed_order.signature}];
+      const AreaCatalog& catalog = find_order_catalog(history, source, order, order.issued_at);
+      audited.description = describe_order(catalog, order);
+      if (order.action != OrderAction::trip_test) {
+        continue;
+      }
+      for (const TripTestEntry& test : read_entries_at<TripTestEntry>(source, to_tick(order.issued_at))) {
+        audited.path_tests[{test.master, test.substation}] = describe_trip_test(catalog, test);
+      }
+    }
+  }
+  OrderedJson trail = OrderedJson::array();
+  for (const auto& [key, audited] : orders) {
+    OrderedJson& tests = trail.emplace_back(audited.description)["trip_tests"] = OrderedJson::array();
+    for (const auto& [path, test] : audited.path_tests) {
+      tests.push_back(test);
+    }
+  }
+  return trail;
+}
+
+std::vector<OperatorOrder> read_logged_orders(MergedHistory& history) {
+  std::vector<OperatorOrder> orders;
+  for (const HistorySource& source : history.get_readable_sources()) {
+    for (const OrderEntry& entry : read_entries_at<OrderEntry>(source, kReplayKey.tick)) {
+      orders.push_back(entry.signed_order.order);
+    }
+  }
+  return orders;
+}
+
+OrderedJson read_rejected_orders(MergedHistory& history) {
+  std::multimap<Timestamp, OrderedJson, std::greater<>> rejections;
+  std::set<ByteVector> listed_entries;
+  for (const HistorySource& source : history.get_readable_sources()) {
+    for (const auto& entry : read_entries<RejectedOrderEntry>(source, Tick{}, kLastRejectedOrderTick)) {
+      if (!listed_entries.insert(encode_entry(entry)).second) {
+        continue;
+      }
+      const AreaCatalog& catalog = find_order_catalog(history, source, entry.signed_order.order, entry.time);
+      rejections.emplace(entry.time, describe_rejection(catalog, entry));
+    }
+  }
+  OrderedJson descriptions = OrderedJson::array();
+  for (auto& [time, description] : rejections) {
+    descriptions.push_back(std::move(description));
+  }
+  return descriptions;
+}
+
+}  // namespace wabp

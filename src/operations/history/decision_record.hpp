@@ -1,0 +1,26 @@
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "operations/history/merged_history.hpp"
+
+// The JSON forms of the merged record; see docs/monitoring.md.
+
+namespace wabp {
+
+using OrderedJson = nlohmann::ordered_json;
+
+/// Returns the fault's merged outcome. A breaker's acknowledgement overrides what any master reported.
+OrderedJson summarize_fault(const FaultHistory& fault);
+
+/// Returns `complete` and the fields that explain it, with at most `gap_limit` of the `gaps`. Call it after
+/// reading.
+OrderedJson describe_completeness(const MergedHistory& history, std::size_t gap_limit = SIZE_MAX);
+
+/// Returns the logged steps in time order, with their offsets from the window's start.
+OrderedJson make_timeline(const FaultHistory& fault);
+
+/// Returns the summary with the timeline, the evidence and the values of the fault rule.
+OrderedJson explain_fault(const FaultHistory& fault);
+
+}  // namespace wabp

@@ -1,0 +1,162 @@
+#include "operations/history/fault_grouper.hpp"
+
+#include <algorithm>
+#include <map>
+
+namespace wabp {
+namespace {
+
+/// A series of refusals that has lasted through one such interval starts a new row with the next. That bounds how far
+/// back a query must read.
+using GroupingInterval = std::chrono::seconds;
+
+using WindowList = std::vector<const FaultHistory*>;
+/// The windows of each row, by the window that gives the row its id.
+using RowMembers = std::map<const FaultHistory*, WindowList>;
+
+Tick get_interval_start(Tick tick) { return std::chrono::floor<GroupingInterval>(tick); }
+
+Duration get_start_distance(const FaultHistory& first, const FaultHistory& second) {
+  return std::chrono::abs(first.window.start - second.window.start);
+}
+
+bool are_overlapping(const FaultHistory& first, const FaultHistory& second) {
+  return get_start_distance(first, second) <= first.catalog->get_area().timing.window_length;
+}
+
+/// True if `refused` has sufficient evidence of a fault that began after `decided` was commanded, as after a reclose.
+bool is_subsequent_fault(const FaultHistory& refused, const FaultHistory& decided) {
+  return refused.window.start > decided.window.start + decided.catalog->get_area().timing.command_deadline &&
+         std::ranges::any_of(refused.get_entries<RefusalEntry>(), [](const RefusalEntry& entry) {
+           return entry.refusal.reason == RefusalReason::window_closed;
+         });
+}
+
+/// True if `refused` has an unexplained differential that a master still measured after the start of `decided`.
+bool is_continued_by(const FaultHistory& refused, const FaultHistory& decided) {
+  return decided.decision_copy_count > 0 && decided.window.start > refused.window.start &&
+         get_start_distance(refused, decided) <= kMaxContinuationTime &&
+         std::ranges::any_of(refused.get_entries<RefusalEntry>(), [&](const RefusalEntry& entry) {
+           return !can_become_final(entry.refusal.reason) && entry.time >= decided.window.start;
+         });
+}
+
+/// Returns the nearest decision of the fault that `refused` reports, or nullptr. A refusal has only a candidate start.
+const FaultHistory* find_overriding_decision(const FaultHistory& refused, const WindowList& zone_windows) {
+  const FaultHistory* nearest = nullptr;
+  for (const FaultHistory* other : zone_windows) {
+    if (!are_overlapping(refused, *other) && !is_continued_by(refused, *other)) {
+      continue;
+    }
+    if (other->decision_copy_count > 0) {
+      if (nearest == nullptr || get_start_distance(refused, *other) < get_start_distance(refused, *nearest)) {
+        nearest = other;
+      }
+    } else if (nearest != nullptr && other->window.start <= refused.window.start &&
+               is_subsequent_fault(*other, *nearest)) {
+      nearest = nullptr;
+    }
+  }
+  return nearest;
+}
+
+/// Only some queries read such a window, so it must not affect the other rows.
+bool has_only_traces(const FaultHistory& window) {
+  return std::ranges::all_of(window.entries,
+                             [](const ByteVector& bytes) { return bytes.front() == TraceEntry::kTypeCode; });
+}
+
+/// `zone_windows` is in ascending order.
+void group_zone_windows(const WindowList& zone_windows, RowMembers& rows) {
+  const FaultHistory* row = nullptr;
+  const FaultHistory* previous_refusal = nullptr;
+  Tick series_start;
+  for (const FaultHistory* current : zone_windows) {
+    if (current->decision_copy_count > 0 || has_only_traces(*current)) {
+      rows[current].push_back(current);
+    } else if (const FaultHistory* decision = find_overriding_decision(*current, zone_windows)) {
+      rows[decision].push_back(current);
+    } else {
+      const Tick interval_start = get_interval_start(current->window.start);
+      if (previous_refusal == nullptr || !are_overlapping(*previous_refusal, *current)) {
+        series_start = current->window.start;
+        row = current;
+      } else if (!are_overlapping(*row, *current) ||
+                 (row->window.start < interval_start && series_start < interval_start - GroupingInterval{1})) {
+        row = current;
+      }
+      rows[row].push_back(current);
+      previous_refusal = current;
+    }
+  }
+}
+
+RowMembers group_windows(const std::deque<FaultHistory>& windows) {
+  std::map<ZoneId, WindowList> windows_by_zone;
+  for (const FaultHistory& current : windows) {
+    windows_by_zone[current.window.zone].push_back(&current);
+  }
+  RowMembers rows;
+  for (auto& [zone, zone_windows] : windows_by_zone) {
+    std::ranges::sort(zone_windows, {}, [](const FaultHistory* item) { return get_sort_key(item->window); });
+    group_zone_windows(zone_windows, rows);
+  }
+  return rows;
+}
+
+}  // namespace
+
+FaultGrouper::FaultGrouper(Duration max_window_length)
+    : max_window_length_(std::chrono::ceil<std::chrono::milliseconds>(max_window_length)) {}
+
+TickInterval FaultGrouper::get_context_range(Tick first, Tick last) const {
+  // One window length each: to the row's own window, to a refusal beside it, and to a decision that overrides that.
+  // The last step can be kMaxContinuationTime instead, which the interval before `first` covers.
+  return {get_interval_start(first - max_window_length_) - GroupingInterval{1} - 2 * max_window_length_,
+          last + 3 * max_window_length_ + kMaxContinuationTime + 1ms};
+}
+
+std::optional<FaultHistory> FaultGrouper::read_row(const WindowReader& read_window) {
+  while (rows_.empty()) {
+    if (next_index_ == windows_.size() && !append_window(read_window)) {
+      return std::nullopt;
+    }
+    group_next_interval(read_window);
+  }
+  FaultHistory row = std::move(rows_.front());
+  rows_.pop_front();
+  return row;
+}
+
+bool FaultGrouper::append_window(const WindowReader& read_window) {
+  std::optional<FaultHistory> window = read_window();
+  if (window) {
+    windows_.push_back(std::move(*window));
+  }
+  return window.has_value();
+}
+
+void FaultGrouper::group_next_interval(const WindowReader& read_window) {
+  const Tick interval_start = get_interval_start(windows_[next_index_].window.start);
+  const TickInterval context = get_context_range(interval_start, interval_start + GroupingInterval{1});
+  const auto is_in_context = [&](const FaultHistory& item) {
+    return context.from <= item.window.start && item.window.start < context.until;
+  };
+  for (; !is_in_context(windows_.front()); --next_index_) {
+    windows_.pop_front();
+  }
+  while (is_in_context(windows_.back()) && append_window(read_window)) {
+  }
+  const RowMembers members_by_row = group_windows(windows_);
+  for (; next_index_ < windows_.size() && get_interval_start(windows_[next_index_].window.start) == interval_start;
+       ++next_index_) {
+    if (const auto members = members_by_row.find(&windows_[next_index_]); members != members_by_row.end()) {
+      FaultHistory& row = rows_.emplace_back(FaultHistory{members->first->catalog, members->first->window});
+      for (const FaultHistory* member : members->second) {
+        row.add_entries(*member);
+      }
+    }
+  }
+}
+
+}  // namespace wabp

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <set>
+#include <tuple>
+
+#include "operations/history/catalog_history.hpp"
+
+namespace wabp {
+
+/// What the masters of an area logged about one fault in one zone.
+struct FaultHistory {
+  /// The names and settings at the time of the fault.
+  const AreaCatalog* catalog = nullptr;
+  /// The decision's window, or without a decision the earliest candidate window of a refusal.
+  Window window;
+  std::set<ByteVector> entries;
+  /// The number of logs that hold a decision.
+  std::size_t decision_copy_count = 0;
+  bool is_saved = false;
+
+  void add_entries(const FaultHistory& source) {
+    entries.insert(source.entries.begin(), source.entries.end());
+    decision_copy_count += source.decision_copy_count;
+    is_saved |= source.is_saved;
+  }
+
+  /// Returns the entries of type `Entry`.
+  template <class Entry>
+  std::vector<Entry> get_entries() const {
+    std::vector<Entry> selected;
+    for (const ByteVector& bytes : entries) {
+      if (Decoder decoder(bytes); decoder.read_value<std::uint8_t>() == Entry::kTypeCode) {
+        decoder.read(selected.emplace_back());
+      }
+    }
+    return selected;
+  }
+};
+
+/// Orders the rows of the history, oldest first.
+inline auto get_sort_key(const Window& window) { return std::tuple(window.start, window.zone, window.stage); }
+
+}  // namespace wabp

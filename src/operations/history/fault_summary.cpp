@@ -1,0 +1,200 @@
+#include "operations/history/decision_record.hpp"
+#include "operations/history/text_formats.hpp"
+
+namespace wabp {
+namespace {
+
+/// An execution outranks an inhibition, which outranks an incomplete execution, which outranks any rejection. Only the
+/// first two are positive.
+int get_rank(Verdict verdict) {
+  if (is_accepted(verdict)) {
+    return verdict == Verdict::executed ? 2 : 1;
+  }
+  // A late copy of a command does not explain why the timely ones were rejected.
+  if (verdict == Verdict::past_deadline) {
+    return -2;
+  }
+  return is_incomplete_execution(verdict) ? 0 : -1;
+}
+
+/// The facts about one fault that its outcome depends on.
+struct FaultFacts {
+  explicit FaultFacts(const FaultHistory& fault);
+
+  /// Keeps each substation's latest answer of the highest rank.
+  void add_result(const TargetResult& result) {
+    TargetResult& kept = results.try_emplace(result.substation, result).first->second;
+    if (std::pair(get_rank(result.verdict), result.time) > std::pair(get_rank(kept.verdict), kept.time)) {
+      kept = result;
+    }
+  }
+
+  void add_decision(const Decision& decision) {
+    breaker_sets.emplace(decision.breakers.begin(), decision.breakers.end());
+  }
+
+  std::set<std::set<TerminalId>> breaker_sets;
+  std::map<NodeId, TargetResult> results;
+  /// When each master received the last required frame.
+  std::map<NodeId, Timestamp> evidence_times;
+  /// A rejection is no proof, because the substation may have executed another command and lost that entry.
+  bool is_proven_late = false;
+};
+
+FaultFacts::FaultFacts(const FaultHistory& fault) {
+  for (const DecisionEntry& entry : fault.get_entries<DecisionEntry>()) {
+    add_decision(entry.decision);
+    evidence_times[entry.master] = entry.evidence_at;
+  }
+  for (const CommandEntry& entry : fault.get_entries<CommandEntry>()) {
+    add_decision(entry.decision);
+    add_result({entry.substation, entry.verdict, entry.epoch, entry.time});
+    evidence_times.try_emplace(entry.master, entry.deadline - fault.catalog->get_area().timing.command_deadline);
+  }
+  for (const OutcomeEntry& entry : fault.get_entries<OutcomeEntry>()) {
+    is_proven_late |= entry.outcome == Outcome::late;
+    for (const TargetResult& result : entry.results) {
+      add_result(result);
+    }
+  }
+}
+
+void add_refusal(const FaultHistory& fault, OrderedJson& summary) {
+  summary["outcome"] = "refused";
+  std::set<NodeId> substations;
+  for (const RefusalEntry& entry : fault.get_entries<RefusalEntry>()) {
+    // One master's complete records of the clearance outweigh what other nodes missed.
+    if (entry.refusal.reason == RefusalReason::cleared_by_main) {
+      summary.update({{"outcome", get_name(entry.refusal.reason)}, {"reason", nullptr}});
+      return;
+    }
+    // A reason that names substations is the most specific one, and that of the reporter of last resort the least.
+    if (summary["reason"].is_null() || summary["reason"] == get_name(RefusalReason::unexplained_differential) ||
+        !entry.refusal.substations.empty()) {
+      summary["reason"] = get_name(entry.refusal.reason);
+    }
+    substations.insert(entry.refusal.substations.begin(), entry.refusal.substations.end());
+  }
+  summary["missing_substations"] = fault.catalog->get_node_names(substations);
+}
+
+std::set<NodeId> find_targets(const FaultHistory& fault, const FaultFacts& facts) {
+  std::set<NodeId> targets;
+  for (const auto& [substation, result] : facts.results) {
+    targets.insert(substation);
+  }
+  if (const ZoneConfig* zone = fault.catalog->find_zone(fault.window.zone)) {
+    for (const ZoneTerminal& breaker : zone->breakers) {
+      if (facts.breaker_sets.begin()->contains(breaker.terminal)) {
+        targets.insert(breaker.substation);
+      }
+    }
+  }
+  return targets;
+}
+
+void add_missing_target(const FaultHistory& fault, NodeId target, const TargetResult* rejection, OrderedJson& summary) {
+  summary["missing_substations"].push_back(fault.catalog->get_node_name(target));
+  if (rejection != nullptr) {
+    summary["reason"] = get_name(rejection->verdict);
+  }
+}
+
+void add_execution(const FaultHistory& fault, const FaultFacts& facts, OrderedJson& summary) {
+  const AreaCatalog& catalog = *fault.catalog;
+  for (const TerminalId breaker : *facts.breaker_sets.begin()) {
+    summary["breakers"].push_back(catalog.get_terminal_name(breaker));
+  }
+  std::optional<TargetResult> last_acceptance;
+  std::optional<Verdict> inhibition;
+  Outcome outcome = facts.results.empty() ? Outcome::unconfirmed : Outcome::on_time;
+  for (const NodeId target : find_targets(fault, facts)) {
+    const auto found = facts.results.find(target);
+    const TargetResult* result = found == facts.results.end() ? nullptr : &found->second;
+    if (result == nullptr || get_rank(result->verdict) <= 0) {
+      add_missing_target(fault, target, result, summary);
+      outcome = facts.is_proven_late ? Outcome::late : Outcome::unconfirmed;
+      continue;
+    }
+    last_acceptance = std::ranges::max(last_acceptance.value_or(*result), *result, {}, &TargetResult::time);
+    inhibition = is_inhibited(result->verdict) ? result->verdict : inhibition;
+    if (result->verdict == Verdict::executed || result->verdict == Verdict::partly_blocked) {
+      summary["executed_substations"].push_back(catalog.get_node_name(target));
+    }
+  }
+  // A miss at one end outranks an inhibition at another, since it shows what would have happened without the order.
+  const bool is_only_inhibited = inhibition && outcome == Outcome::on_time;
+  summary["outcome"] = get_name(is_only_inhibited ? Outcome::inhibited : outcome);
+  if (is_only_inhibited) {
+    summary["reason"] = get_name(*inhibition);
+  } else if (outcome == Outcome::late && summary["reason"].is_null()) {
+    summary["reason"] = "not_received";
+  }
+  if (!last_acceptance) {
+    return;
+  }
+  const NodeId master = get_epoch_master(catalog.get_area(), last_acceptance->epoch);
+  summary["epoch"] = to_underlying(last_acceptance->epoch);
+  summary["master"] = catalog.get_node_name(master);
+  if (outcome == Outcome::on_time && facts.evidence_times.contains(master)) {
+    summary["latency_ms"] = to_milliseconds(last_acceptance->time - facts.evidence_times.at(master));
+  }
+}
+
+}  // namespace
+
+OrderedJson describe_completeness(const MergedHistory& history, std::size_t gap_limit) {
+  std::vector<AreaGap> gaps = history.find_gaps();
+  const std::optional<TickInterval> checked = history.find_checked_range();
+  OrderedJson description = {{"complete", history.are_logs_merged() && checked && gaps.empty()},
+                             {"logs_merged", history.are_logs_merged()},
+                             {"errors", history.get_errors()},
+                             {"offline_logs", history.list_offline_logs()},
+                             {"checked_from", checked ? OrderedJson(format_time(checked->from)) : OrderedJson()},
+                             {"checked_until", checked ? OrderedJson(format_time(checked->until)) : OrderedJson()},
+                             {"gaps", OrderedJson::array()}};
+  if (gaps.size() > gap_limit) {
+    // A gap that still lasts is kept, however early it began.
+    std::ranges::stable_sort(gaps, std::greater(), [](const AreaGap& item) { return item.gap.ticks.until; });
+    gaps.resize(gap_limit);
+    std::ranges::stable_sort(gaps, std::greater(), [](const AreaGap& item) { return item.gap.ticks.from; });
+  }
+  for (const auto& [catalog, gap] : gaps) {
+    description["gaps"].push_back({{"area", to_underlying(catalog->get_area().id)},
+                                   {"from", format_time(gap.ticks.from)},
+                                   {"until", format_time(gap.ticks.until)},
+                                   {"substations", catalog->get_node_names(gap.substations)}});
+  }
+  return description;
+}
+
+OrderedJson summarize_fault(const FaultHistory& fault) {
+  const ZoneConfig* zone = fault.catalog->find_zone(fault.window.zone);
+  const FaultFacts facts(fault);
+  OrderedJson summary = {{"id", format_decision_id(fault.window)},
+                         {"time", format_time(fault.window.start)},
+                         {"area", to_underlying(fault.catalog->get_area().id)},
+                         {"zone_id", to_underlying(fault.window.zone)},
+                         {"zone", zone != nullptr ? zone->name : "unknown"},
+                         {"kind", zone != nullptr ? get_name(zone->kind) : "unknown"},
+                         {"outcome", nullptr},
+                         {"reason", nullptr},
+                         {"latency_ms", nullptr},
+                         {"epoch", nullptr},
+                         {"master", nullptr},
+                         {"breakers", OrderedJson::array()},
+                         {"executed_substations", OrderedJson::array()},
+                         {"missing_substations", OrderedJson::array()},
+                         {"saved", fault.is_saved},
+                         {"conflict", facts.breaker_sets.size() > 1},
+                         {"refused_until", nullptr}};
+  if (facts.breaker_sets.empty()) {
+    summary["saved"] = nullptr;
+    add_refusal(fault, summary);
+  } else {
+    add_execution(fault, facts, summary);
+  }
+  return summary;
+}
+
+}  // namespace wabp

@@ -1,0 +1,34 @@
+#pragma once
+
+#include "operations/monitor/master_client.hpp"
+
+namespace wabp {
+
+/// What an operator named on the command line. Without `zone` and `breaker` it is the whole area.
+struct TargetSelection {
+  std::optional<std::uint16_t> area;
+  /// A zone's NameOrId.
+  std::string zone;
+  /// "SUBSTATION/" and a NameOrId: a terminal's id or name, or the name of the breaker's line or transformer.
+  std::string breaker;
+  /// Also accepts the form in which the status prints a target that the configuration no longer has.
+  bool allows_removed_target = false;
+  /// Has the substations' files, which name the terminals.
+  std::filesystem::path deployment_directory;
+};
+
+struct OrderTarget {
+  OrderScope scope = OrderScope::area;
+  /// See OperatorOrder::target.
+  std::uint32_t id = 0;
+  std::optional<TargetLocation> location;
+  /// The areas that can trip it, according to the client's files.
+  std::set<AreaId> areas;
+  /// The zone by whose name it was selected, in those files, or nullptr.
+  const ZoneConfig* named_zone = nullptr;
+};
+
+/// Throws InputError unless the selection names exactly one target.
+OrderTarget resolve_targets(const MasterClients& masters, const TargetSelection& selection);
+
+}  // namespace wabp

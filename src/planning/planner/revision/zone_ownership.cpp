@@ -1,0 +1,172 @@
+#include "planning/planner/revision/zone_ownership.hpp"
+
+#include <map>
+#include <set>
+
+#include "planning/planner/deployment.hpp"
+
+namespace wabp {
+namespace {
+
+using ZonesById = std::map<ZoneId, ZoneConfig>;
+
+ZonesById index_master_zones(const std::vector<MasterConfig>& masters) {
+  ZonesById zones;
+  for (const MasterConfig& master : masters) {
+    for (const ZoneConfig& zone : master.zones) {
+      zones[zone.id] = zone;
+    }
+  }
+  return zones;
+}
+
+std::optional<std::uint32_t> find_ownership_id(const ZonesById& zones, ZoneId zone) {
+  return zones.contains(zone) ? zones.at(zone).ownership_id : std::nullopt;
+}
+
+template <class T>
+std::optional<std::vector<T>> omit_if_empty(std::vector<T> values) {
+  return values.empty() ? std::nullopt : std::optional(std::move(values));
+}
+
+class OwnershipAssignment {
+ public:
+  OwnershipAssignment(const std::vector<MasterConfig>& running, Plan& plan)
+      : plan_(plan),
+        running_(index_master_zones(running)),
+        moves_(plan.registry.zone_moves.value_or(std::vector<ZoneMove>())) {
+    for (const RemovedZone& removed : get_removed_zones(plan.registry)) {
+      last_owners_[removed.zone] = removed.area;
+    }
+    for (const auto& [id, zone] : running_) {
+      last_owners_[id] = zone.area;
+    }
+  }
+
+  /// Keeps each uncommitted move that the plan still makes.
+  void revise_pending_moves(const ZonesById& written) {
+    const ZonesById planned = index_master_zones(make_area_masters(plan_));
+    for (ZoneMove& move : moves_) {
+      std::erase_if(move.zones, [&](ZoneId zone) {
+        if (!move.ownership_id || find_ownership_id(written, zone) != move.ownership_id ||
+            find_ownership_id(running_, zone) == move.ownership_id) {
+          return false;
+        }
+        last_owners_.try_emplace(zone, move.from_area);
+        if (!planned.contains(zone) || planned.at(zone).area != move.to_area) {
+          return true;
+        }
+        pending_zones_.insert(zone);
+        return false;
+      });
+    }
+    std::erase_if(moves_, [](const ZoneMove& move) { return move.zones.empty(); });
+    plan_.registry.zone_moves = omit_if_empty(moves_);
+    planned_ = index_master_zones(make_area_masters(plan_));
+  }
+
+  bool add_moves(std::uint32_t ownership_id) {
+    for (const auto& [id, zone] : planned_) {
+      // The ids differ after plan.json has been restored from a backup.
+      if ((last_owners_.contains(id) && last_owners_.at(id) != zone.area) ||
+          (running_.contains(id) && running_.at(id).ownership_id != zone.ownership_id)) {
+        add_move(zone);
+      }
+    }
+    add_dependent_moves();
+    const std::uint32_t revision = moves_.empty() ? 1 : moves_.back().revision + 1;
+    for (auto& [areas, zones] : new_moves_) {
+      moves_.push_back({revision, areas.first, areas.second, std::move(zones), std::nullopt, ownership_id});
+    }
+    plan_.registry.zone_moves = omit_if_empty(moves_);
+    std::vector<RemovedZone> removed_zones;
+    for (const auto& [zone, area] : last_owners_) {
+      if (!planned_.contains(zone)) {
+        removed_zones.push_back({zone, area});
+      }
+    }
+    plan_.registry.removed_zones = omit_if_empty(removed_zones);
+    return !pending_zones_.empty();
+  }
+
+ private:
+  void add_move(const ZoneConfig& zone) {
+    if (pending_zones_.insert(zone.id).second) {
+      const AreaId former_area = last_owners_.contains(zone.id) ? last_owners_.at(zone.id) : zone.area;
+      new_moves_[{former_area, zone.area}].push_back(zone.id);
+    }
+  }
+
+  /// Returns the zones with a breaker whose earlier blocks their area did not get.
+  std::vector<ZoneId> list_zones_with_gained_breakers() const {
+    std::map<TerminalId, std::set<AreaId>> breaker_areas;
+    for (const auto& [id, zone] : running_) {
+      for (const ZoneTerminal& breaker : zone.breakers) {
+        if (!zone.has_gained_breaker.value_or(false)) {
+          breaker_areas[breaker.terminal].insert(zone.area);
+        }
+      }
+    }
+    std::vector<ZoneId> zones;
+    for (const auto& [id, zone] : planned_) {
+      const auto is_gained = [&, area = zone.area](const ZoneTerminal& breaker) {
+        return breaker_areas.contains(breaker.terminal) && !breaker_areas.at(breaker.terminal).contains(area);
+      };
+      if (!pending_zones_.contains(id) && std::ranges::any_of(zone.breakers, is_gained)) {
+        zones.push_back(id);
+      }
+    }
+    return zones;
+  }
+
+  /// A gained breaker obeys the blocks of its own area, which are incomplete while a zone with that breaker moves.
+  /// Also renews the id of a returning zone, which a rollout would otherwise take for that of a pending move.
+  void add_dependent_moves() {
+    std::set<TerminalId> moved_breakers;
+    for (const ZoneId zone : pending_zones_) {
+      for (const ZoneTerminal& breaker : planned_.at(zone).breakers) {
+        moved_breakers.insert(breaker.terminal);
+      }
+    }
+    const auto is_moved = [&](const ZoneTerminal& breaker) { return moved_breakers.contains(breaker.terminal); };
+    for (const ZoneId zone : list_zones_with_gained_breakers()) {
+      if (std::ranges::any_of(planned_.at(zone).breakers, is_moved)) {
+        add_move(planned_.at(zone));
+      }
+    }
+    for (const auto& [id, zone] : planned_) {
+      if (!pending_zones_.empty() && zone.ownership_id && !running_.contains(id)) {
+        add_move(zone);
+      }
+    }
+    plan_.registry.zones_with_gained_breakers = omit_if_empty(list_zones_with_gained_breakers());
+  }
+
+  Plan& plan_;
+  ZonesById running_;
+  ZonesById planned_;
+  std::map<ZoneId, AreaId> last_owners_;
+  std::vector<ZoneMove> moves_;
+  /// By the former and the new area.
+  std::map<std::pair<AreaId, AreaId>, std::vector<ZoneId>> new_moves_;
+  std::set<ZoneId> pending_zones_;
+};
+
+}  // namespace
+
+std::vector<MasterConfig> make_area_masters(const Plan& plan) {
+  std::vector<MasterConfig> masters;
+  std::ranges::transform(plan.areas, std::back_inserter(masters), [&](const AreaConfig& area) {
+    return make_master_daemon_config(plan, area.masters[0], {}).master;
+  });
+  return masters;
+}
+
+bool assign_ownership_ids(const std::vector<MasterConfig>& running, const std::vector<MasterConfig>& written,
+                          std::uint32_t ownership_id, Plan& plan) {
+  OwnershipAssignment assignment(running, plan);
+  assignment.revise_pending_moves(index_master_zones(written));
+  return assignment.add_moves(ownership_id);
+}
+
+}  // namespace wabp

@@ -1,0 +1,143 @@
+#include "platform/adapters/iec61850/goose_position_source.hpp"
+
+#include "platform/adapters/iec61850/ethernet_frame.hpp"
+#include "platform/adapters/phasor/station_names.hpp"
+
+namespace wabp {
+namespace {
+
+constexpr unsigned kPositionOff = 0b01;
+constexpr unsigned kPositionBad = 0b11;
+/// Validity, the eight details, source (substituted), test and operatorBlocked. All are 0 in a good quality.
+constexpr std::uint16_t kQualityMask = 0xFFF8;
+
+// A bit string's content starts with the number of its unused bits.
+bool is_double_point(const BerElement& entry) { return entry.tag == kBitStringDataTag && entry.content.size() == 2; }
+bool is_quality(const BerElement& entry) { return entry.tag == kBitStringDataTag && entry.content.size() == 3; }
+
+bool has_good_quality(const GoosePdu& pdu, const GoosePositionInput& input) {
+  const BerElement entry = get_goose_entry(pdu, input.quality_index.value_or(input.entry_index + 1));
+  return is_quality(entry) ? (load_big_endian<std::uint16_t>(entry.content, 1) & kQualityMask) == 0
+                           : !input.quality_index;
+}
+
+std::optional<bool> decode_is_open(const GoosePdu& pdu, const GoosePositionInput& input) {
+  if (pdu.nds_com || pdu.conf_rev != input.conf_rev.value_or(pdu.conf_rev) || !has_good_quality(pdu, input)) {
+    return std::nullopt;
+  }
+  const BerElement entry = get_goose_entry(pdu, input.entry_index);
+  if (entry.tag == kBooleanDataTag && entry.content.size() == 1) {
+    return entry.content[0] == 0;
+  }
+  const unsigned position = is_double_point(entry) ? entry.content[1] >> 6U : kPositionBad;
+  return position == kPositionBad ? std::nullopt : std::optional(position == kPositionOff);
+}
+
+bool is_later_counter(std::uint32_t counter, std::uint32_t previous) {
+  return static_cast<std::int32_t>(counter - previous) > 0;
+}
+
+std::vector<std::uint8_t> find_disconnector_masks(const SubstationConfig& substation, const GoosePositionInput& input) {
+  if (!input.terminal.empty()) {
+    throw InputError(
+        fmt::format(R"(equipment: an input has terminal = "{}" and disconnector = "{}"; expected one of them)",
+                    input.terminal, *input.disconnector));
+  }
+  std::vector<std::uint8_t> masks;
+  std::vector<DisconnectorConfig> known;
+  for (const TerminalConfig& terminal : substation.terminals) {
+    const auto disconnectors = terminal.disconnectors.value_or(std::vector<DisconnectorConfig>{});
+    const auto match = std::ranges::find(disconnectors, *input.disconnector, &DisconnectorConfig::name);
+    masks.push_back(match == disconnectors.end() ? 0 : 1U << (match - disconnectors.begin()));
+    std::ranges::copy_if(disconnectors, std::back_inserter(known), [&](const DisconnectorConfig& disconnector) {
+      return std::ranges::count(known, disconnector.name, &DisconnectorConfig::name) == 0;
+    });
+  }
+  find_name_index(known, *input.disconnector, "disconnector");
+  return masks;
+}
+
+}  // namespace
+
+bool GoosePositionSource::Subscription::is_expired(Timestamp now) const {
+  return now > expires_at || now < received_at;
+}
+
+bool GoosePositionSource::Subscription::is_newer(const GoosePdu& pdu) const {
+  // A later change time with a lower stNum is a restart of the publisher.
+  return pdu.t > changed_at ||
+         (pdu.st_num == st_num ? is_later_counter(pdu.sq_num, sq_num) : is_later_counter(pdu.st_num, st_num));
+}
+
+void GoosePositionSource::Subscription::update_position(const GoosePdu& pdu) {
+  const std::size_t digest = compute_layout_digest(pdu);
+  is_open = layout_digest.value_or(digest) == digest ? decode_is_open(pdu, input) : std::nullopt;
+  if (is_open.has_value()) {
+    layout_digest = digest;
+  }
+}
+
+GoosePositionSource::GoosePositionSource(const SubstationConfig& substation,
+                                         const std::vector<GoosePositionInput>& inputs,
+                                         std::shared_ptr<MeasurementSource> source)
+    : source_(std::move(source)) {
+  for (const GoosePositionInput& input : inputs) {
+    if (input.disconnector) {
+      subscriptions_.push_back({input, 0, find_disconnector_masks(substation, input)});
+    } else {
+      subscriptions_.push_back({input, find_wired_terminal(substation, input.terminal, "terminal")});
+    }
+  }
+  measurement_.buses.reserve(substation.buses.size());
+  measurement_.terminals.reserve(substation.terminals.size());
+}
+
+void GoosePositionSource::on_frame(ByteSpan frame, Timestamp received_at) {
+  const std::optional<EthernetFrame> decoded = decode_ethernet_frame(frame, EtherType::goose);
+  const std::optional<GoosePdu> pdu = decoded ? decode_goose(decoded->apdu) : std::nullopt;
+  if (!pdu || pdu->simulation || decoded->header.is_simulated) {
+    return;
+  }
+  for (Subscription& subscription : subscriptions_) {
+    if (pdu->gocb_ref == subscription.input.gocb_ref &&
+        (subscription.is_expired(received_at) || subscription.is_newer(*pdu))) {
+      subscription.received_at = received_at;
+      subscription.expires_at = received_at + pdu->time_allowed_to_live_ms * 1ms;
+      subscription.changed_at = pdu->t;
+      subscription.st_num = pdu->st_num;
+      subscription.sq_num = pdu->sq_num;
+      subscription.update_position(*pdu);
+    }
+  }
+}
+
+const Measurement* GoosePositionSource::read_measurement(Timestamp now) {
+  const Measurement* measurement = source_->read_measurement(now);
+  if (measurement == nullptr) {
+    return nullptr;
+  }
+  measurement_ = *measurement;
+  for (const Subscription& subscription : subscriptions_) {
+    const bool has_position = !subscription.is_expired(now) && subscription.is_open.has_value();
+    const bool is_open = has_position && *subscription.is_open;
+    for (std::size_t index = 0; index < subscription.disconnector_masks.size(); ++index) {
+      const std::uint8_t mask = subscription.disconnector_masks[index];
+      std::uint8_t& open_disconnectors = measurement_.terminals[index].open_disconnectors;
+      open_disconnectors = is_open ? open_disconnectors | mask : open_disconnectors & ~mask;
+    }
+    if (!subscription.input.disconnector) {
+      TerminalMeasurement& terminal = measurement_.terminals[subscription.terminal_index];
+      terminal.has_position = has_position;
+      terminal.is_breaker_closed = !is_open;
+    }
+  }
+  return &measurement_;
+}
+
+bool GoosePositionSource::has_failed_input(Timestamp now) const {
+  return std::ranges::any_of(subscriptions_, [&](const Subscription& subscription) {
+    return subscription.is_expired(now) || !subscription.is_open.has_value();
+  });
+}
+
+}  // namespace wabp

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <memory>
+
+#include "common/core/config.hpp"
+#include "common/core/equipment_ports.hpp"
+#include "platform/adapters/iec61850/frame_handler.hpp"
+#include "platform/adapters/iec61850/goose.hpp"
+#include "platform/config/equipment_config.hpp"
+
+namespace wabp {
+
+/// Adds the switch positions from GOOSE subscriptions to the measurements of another source. An open end permits a
+/// trip, so a breaker whose position is unknown counts as closed. Does no I/O.
+class GoosePositionSource final : public MeasurementSource, public FrameHandler {
+ public:
+  /// Throws InputError if an input names no breaker or disconnector of the substation.
+  GoosePositionSource(const SubstationConfig& substation, const std::vector<GoosePositionInput>& inputs,
+                      std::shared_ptr<MeasurementSource> source);
+
+  void on_frame(ByteSpan frame, Timestamp received_at) override;
+
+  const Measurement* read_measurement(Timestamp now) override;
+  Timestamp get_wakeup_time(Tick required_tick) const override { return source_->get_wakeup_time(required_tick); }
+  bool has_failed_input(Timestamp now) const override;
+
+ private:
+  struct Subscription {
+    GoosePositionInput input;
+    std::size_t terminal_index = 0;
+    /// Of a disconnector: its bit in TerminalMeasurement::open_disconnectors, for each terminal.
+    std::vector<std::uint8_t> disconnector_masks{};
+    Timestamp received_at;
+    /// The end of the last message's time allowed to live.
+    Timestamp expires_at;
+    Timestamp changed_at;
+    std::uint32_t st_num = 0;
+    std::uint32_t sq_num = 0;
+    /// Empty if the last message had no usable position.
+    std::optional<bool> is_open;
+    /// Of the first usable message. In another layout, the indices of `input` may select another signal.
+    std::optional<std::size_t> layout_digest;
+
+    /// Also true after a backward clock step, which leaves the age of the last message unknown.
+    bool is_expired(Timestamp now) const;
+    bool is_newer(const GoosePdu& pdu) const;
+    void update_position(const GoosePdu& pdu);
+  };
+
+  std::shared_ptr<MeasurementSource> source_;
+  std::vector<Subscription> subscriptions_;
+  Measurement measurement_;
+};
+
+}  // namespace wabp

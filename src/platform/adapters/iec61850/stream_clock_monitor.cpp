@@ -1,0 +1,51 @@
+#include "platform/adapters/iec61850/stream_clock_monitor.hpp"
+
+#include <algorithm>
+
+namespace wabp {
+namespace {
+
+/// Half of what kMaxMisalignment leaves beside two clocks that are within 0.1 ms.
+constexpr Duration kMaxUnnoticedStep = 200us;
+/// Under half a cycle, so that a line's alignment shows the error of a stream that is accepted.
+constexpr Duration kMaxPromptDelay = 8ms;
+/// The base delay follows a clock that drifts by up to one part in this many.
+constexpr int kMaxDriftDivisor = 100;
+constexpr Duration kDelayPeriod = 1s;
+/// A queue can hide the lower delay after a step for this long.
+constexpr Duration kObservationTime = 200ms;
+
+}  // namespace
+
+bool StreamClockMonitor::verify_sample(Timestamp time, Timestamp received_at) {
+  const bool has_host_stepped_back = received_at + kMaxPromptDelay < newest_time_;
+  if (has_host_stepped_back) {
+    *this = StreamClockMonitor(sample_rate_);
+  }
+  const Duration delay = received_at - time;
+  const bool is_skip = newest_time_ != Timestamp{} && time - newest_time_ > Duration{1500ms} / sample_rate_;
+  if (is_skip) {
+    observed_until_ = time + kObservationTime;
+    delay_before_skip_ = std::ranges::min(least_delays_);
+  }
+  if (time < observed_until_ && delay < delay_before_skip_ - kMaxUnnoticedStep) {
+    distrusted_until_ = time + kObservationTime;
+  }
+  base_delay_ = std::min(delay, base_delay_ + std::max(time - newest_time_, Duration{}) / kMaxDriftDivisor);
+  may_be_behind_ = (may_be_behind_ || is_skip || time <= newest_time_) && delay > kMaxPromptDelay;
+  if (time > newest_time_) {
+    add_delay(time, delay);
+  }
+  return !may_be_behind_ && base_delay_ <= kMaxPromptDelay && time >= distrusted_until_;
+}
+
+void StreamClockMonitor::add_delay(Timestamp time, Duration delay) {
+  if (time >= period_end_) {
+    period_end_ = time + kDelayPeriod;
+    least_delays_ = {delay, least_delays_.front()};
+  }
+  least_delays_.front() = std::min(least_delays_.front(), delay);
+  newest_time_ = time;
+}
+
+}  // namespace wabp

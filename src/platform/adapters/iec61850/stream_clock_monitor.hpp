@@ -1,0 +1,38 @@
+#pragma once
+
+#include <array>
+
+#include "common/core/time.hpp"
+
+namespace wabp {
+
+/// Detects a step of a merging unit's clock; see docs/clocks.md. A step makes the sample counts skip or repeat, as lost
+/// or duplicated frames do, but also changes the delay from a sample's time to its arrival.
+class StreamClockMonitor {
+ public:
+  explicit StreamClockMonitor(int sample_rate) : sample_rate_(sample_rate) {}
+
+  /// Takes the samples of one stream in the order of arrival. Returns false if `time` may be wrong.
+  bool verify_sample(Timestamp time, Timestamp received_at);
+  /// Returns the stream's delay without queueing: that of the unit and the network, plus the lag of the unit's clock.
+  Duration get_base_delay() const { return base_delay_; }
+
+ private:
+  void add_delay(Timestamp time, Duration delay);
+
+  /// Samples a second.
+  int sample_rate_;
+  Timestamp newest_time_;
+  Duration base_delay_{};
+  Timestamp period_end_;
+  /// Of the period that ends at `period_end_`, and of the previous period with samples.
+  std::array<Duration, 2> least_delays_{Duration::max(), Duration::max()};
+  /// Until this time, a delay under `delay_before_skip_` shows that the latest skip was a forward step.
+  Timestamp observed_until_;
+  Duration delay_before_skip_{};
+  Timestamp distrusted_until_;
+  /// No sample has arrived promptly since the start, or since the latest skip or repetition.
+  bool may_be_behind_ = true;
+};
+
+}  // namespace wabp

@@ -1,0 +1,71 @@
+#include "protection/decision/record_store.hpp"
+
+#include <algorithm>
+#include <memory>
+
+namespace wabp {
+namespace {
+
+/// Four idle frames.
+constexpr Duration kSilenceTimeout = 70ms;
+
+}  // namespace
+
+RecordStore::RecordStore(const std::vector<ZoneConfig>& zones) {
+  for (const ZoneConfig& zone : zones) {
+    for (const ZoneTerminal& member : zone.terminals) {
+      const std::size_t id = to_underlying(member.terminal);
+      indexes_.resize(std::max(indexes_.size(), id + 1), kNoIndex);
+      if (indexes_[id] == kNoIndex) {
+        indexes_[id] = terminals_.size();
+        terminals_.push_back({.substation = member.substation});
+      }
+    }
+  }
+  slots_.resize(terminals_.size() * kTickCount);
+}
+
+bool RecordStore::add_record(std::uint32_t index, Tick tick, const TaggedRecord& record, bool is_forwarded,
+                             Timestamp received_at) {
+  Slot& slot = slots_[get_slot_index(index, tick)];
+  if (find_record(index, tick) != nullptr && (is_forwarded || !slot.is_forwarded)) {
+    return false;
+  }
+  slot.tick = tick;
+  slot.is_forwarded = is_forwarded;
+  // Unlike an assignment, this does not read the slot's previous sizes.
+  std::construct_at(&slot.record, record);
+  // The store exceeds the cache.
+  prefetch_bytes(&slots_[get_slot_index(index, tick + 1ms)], sizeof(Slot));
+  Terminal& terminal = terminals_[index];
+  terminal.newest_tick = std::max(terminal.newest_tick, tick);
+  if (!is_forwarded) {
+    terminal.last_received_at = received_at;
+    terminal.is_degraded = record.record.is_degraded();
+  }
+  return true;
+}
+
+void RecordStore::discard_records() {
+  for (Slot& slot : slots_) {
+    slot.tick = Tick::min();
+  }
+}
+
+void RecordStore::discard_records_after(Tick limit) {
+  for (std::uint32_t index = 0; index < terminals_.size(); ++index) {
+    if (terminals_[index].newest_tick <= limit) {
+      continue;
+    }
+    terminals_[index].newest_tick = {};
+    for (Slot& slot : std::span(slots_).subspan(index * kTickCount, kTickCount)) {
+      slot.tick = Tick::min();
+    }
+  }
+}
+
+bool RecordStore::is_silent(std::uint32_t index, Timestamp now) const {
+  return std::chrono::abs(now - terminals_[index].last_received_at) > kSilenceTimeout;
+}
+
+}  // namespace wabp

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "common/core/config.hpp"
+#include "common/core/prefetch.hpp"
+
+namespace wabp {
+
+/// The recent records of every terminal of one area's zones, by dense terminal index.
+class RecordStore {
+ public:
+  explicit RecordStore(const std::vector<ZoneConfig>& zones);
+
+  std::size_t get_terminal_count() const { return terminals_.size(); }
+
+  std::optional<std::uint32_t> find_index(TerminalId terminal) const {
+    const std::uint32_t id = to_underlying(terminal);
+    return id < indexes_.size() && indexes_[id] != kNoIndex ? std::optional(indexes_[id]) : std::nullopt;
+  }
+
+  NodeId get_substation(std::uint32_t index) const { return terminals_[index].substation; }
+
+  Tick get_newest_tick(std::uint32_t index) const { return terminals_[index].newest_tick; }
+
+  /// Returns false for a duplicate. A record from its source replaces a forwarded one, never the reverse.
+  bool add_record(std::uint32_t index, Tick tick, const TaggedRecord& record, bool is_forwarded, Timestamp received_at);
+
+  /// Keeps get_newest_tick().
+  void discard_records();
+  /// Empties each terminal that has a record after `limit`.
+  void discard_records_after(Tick limit);
+
+  const TaggedRecord* find_record(std::uint32_t index, Tick tick) const {
+    const Slot& slot = slots_[get_slot_index(index, tick)];
+    return tick <= terminals_[index].newest_tick && slot.tick == tick ? &slot.record : nullptr;
+  }
+
+  /// Returns whether the terminal's substation has stopped delivering its records.
+  bool is_silent(std::uint32_t index, Timestamp now) const;
+  /// Returns whether the terminal's last record had bad quality or a failed instrument.
+  bool is_degraded(std::uint32_t index) const { return terminals_[index].is_degraded; }
+
+ private:
+  static constexpr std::uint32_t kNoIndex = UINT32_MAX;
+  /// The records of one tick of a zone may arrive this many ticks apart.
+  static constexpr std::size_t kTickCount = 64;
+
+  struct Terminal {
+    Timestamp last_received_at;
+    /// Comparing with it avoids reading a slot that is not in the cache.
+    Tick newest_tick;
+    bool is_degraded = false;
+    NodeId substation{};
+  };
+
+  /// Aligned so that one of its cache lines holds only the checkpoints of a long trip delay.
+  struct alignas(kCacheLineSize) Slot {
+    Tick tick = Tick::min();
+    bool is_forwarded = false;
+    alignas(kCacheLineSize / 2) TaggedRecord record;
+  };
+
+  static std::size_t get_slot_index(std::uint32_t index, Tick tick) {
+    return index * kTickCount + static_cast<std::size_t>(tick.time_since_epoch().count()) % kTickCount;
+  }
+
+  std::vector<std::uint32_t> indexes_;
+  std::vector<Terminal> terminals_;
+  std::vector<Slot> slots_;
+};
+
+}  // namespace wabp

@@ -1,0 +1,285 @@
+#include "protection/measurement/busbar_monitor.hpp"
+
+#include <fmt/core.h>
+#include <algorithm>
+#include <bit>
+#include <utility>
+
+#include "common/core/errors.hpp"
+#include "common/core/terminal_ratings.hpp"
+#include "protection/measurement/bus_sample.hpp"
+#include "protection/measurement/record_encoding.hpp"
+
+namespace wabp {
+namespace {
+
+/// A fault unbalances the zone sooner than this, so the older reference precedes it.
+constexpr Duration kBusbarReferenceInterval = 8ms;
+/// A reference is kept through an external fault and the failure of its breaker.
+constexpr Duration kMaxBusbarReferenceAge = 500ms;
+/// Merging units that are apart by a part of a tick can point to another busbar for one tick.
+constexpr int kSelectionTickCount = 2;
+/// The fault of a second busbar gets a window once that of the first has left the phasors.
+constexpr int kReselectionTickCount = 10;
+
+OmittedBreakers omit_unselected(std::span<const std::size_t> listed_bays, const BusbarSelection& selection) {
+  OmittedBreakers omitted;
+  for (std::size_t index = 0; index < listed_bays.size(); ++index) {
+    omitted.mask |= selection.bays[listed_bays[index]] ? 0U : 1U << index;
+  }
+  return omitted;
+}
+
+}  // namespace
+
+BusbarMonitor::BusbarMonitor(const SubstationConfig& config, std::size_t main_index) : bus_indices_{main_index} {
+  for (std::size_t index = 0; index < config.buses.size(); ++index) {
+    if (config.buses[index].main_busbar == config.buses[main_index].id) {
+      bus_indices_.push_back(index);
+    }
+  }
+  layout_.busbar_count = bus_indices_.size();
+  for (std::size_t index = 0; index < config.terminals.size(); ++index) {
+    if (std::ranges::count(bus_indices_, config.terminals[index].bus,
+                           [&](std::size_t bus) { return config.buses[bus].id; }) > 0) {
+      add_bay(config, index);
+    }
+  }
+  add_zones(config);
+}
+
+void BusbarMonitor::add_bay(const SubstationConfig& config, std::size_t terminal_index) {
+  const TerminalConfig& terminal = config.terminals[terminal_index];
+  const auto find_busbar = [&](BusId id) -> std::size_t {
+    const auto busbar = std::ranges::find(bus_indices_, id, [&](std::size_t bus) { return config.buses[bus].id; });
+    if (busbar == bus_indices_.end() || bus_indices_.size() > kMaxBusbars || bays_.size() == kMaxBusbarBays) {
+      throw InputError(fmt::format(
+          R"(terminal "{}": expected busbar {} among at most {} busbars of its bus, with at most {} terminals)",
+          terminal.name, to_underlying(id), kMaxBusbars, kMaxBusbarBays));
+    }
+    return busbar - bus_indices_.begin();
+  };
+  Bay bay{terminal_index, terminal.get_breaker()};
+  bay.spare_records.fill({.terminal = terminal.id});
+  BusbarBay layout;
+  for (std::size_t index = 0; terminal.disconnectors && index < terminal.disconnectors->size(); ++index) {
+    if (const std::optional<BusId> busbar = (*terminal.disconnectors)[index].busbar) {
+      layout.selectable_busbars.set(find_busbar(*busbar));
+      bay.selector_masks[find_busbar(*busbar)] = 1U << index;
+    }
+  }
+  const std::size_t front_busbar = find_busbar(terminal.busbar.value_or(terminal.bus));
+  if (const std::size_t own_busbar = find_busbar(terminal.bus); own_busbar != 0) {
+    bay.fixed_busbars.set(own_busbar);
+    layout.coupled_busbar = front_busbar;
+  } else if (layout.selectable_busbars.none()) {
+    bay.fixed_busbars.set(front_busbar);
+  }
+  // The noise of all CTs together stays under that of the largest times the root of their number.
+  layout_.tolerance_pu =
+      std::hypot(layout_.tolerance_pu, derive_thresholds_pu(terminal, get_base_kv(config, terminal)).pickup);
+  layout_.bays.push_back(layout);
+  bays_.push_back(bay);
+}
+
+void BusbarMonitor::add_zones(const SubstationConfig& config) {
+  const auto find_bay = [&](TerminalId breaker) -> std::size_t {
+    return std::ranges::find(bays_, breaker, &Bay::breaker) - bays_.begin();
+  };
+  for (const ZoneConfig& zone : config.zones) {
+    const std::size_t index = find_terminal_index(config, zone.terminals.front().terminal);
+    if (!zone.busbar_breakers || index == config.terminals.size() ||
+        find_bay(config.terminals[index].get_breaker()) == bays_.size()) {
+      continue;
+    }
+    std::vector<std::size_t> listed_bays;
+    std::ranges::transform(*zone.busbar_breakers, std::back_inserter(listed_bays), find_bay);
+    if (std::ranges::count(listed_bays, bays_.size()) > 0) {
+      throw InputError(fmt::format(R"(zone "{}": each of busbar_breakers must be on its busbars)", zone.name));
+    }
+    if (zone.kind == ZoneKind::bus) {
+      listed_bays_ = std::move(listed_bays);
+    } else {
+      failure_zones_.push_back({index, find_bay(config.terminals[index].get_breaker()), std::move(listed_bays)});
+    }
+  }
+}
+
+void BusbarMonitor::select_voltages(Measurement& measurement, std::span<const TerminalRecord> records) {
+  for (std::size_t index = 0; index < bays_.size(); ++index) {
+    Bay& bay = bays_[index];
+    if (bay.terminal_index >= measurement.terminals.size()) {
+      continue;
+    }
+    TerminalMeasurement& reading = measurement.terminals[bay.terminal_index];
+    // An unknown position reads as closed, and so ties its busbar to the bay's others.
+    BusbarSet busbars = bay.fixed_busbars;
+    for (std::size_t busbar = 0; busbar < layout_.busbar_count; ++busbar) {
+      busbars[busbar] = busbars[busbar] || (bay.selector_masks[busbar] & ~reading.open_disconnectors) != 0;
+      reading.open_disconnectors &= ~bay.selector_masks[busbar];
+    }
+    if (std::exchange(read_connections_[index], busbars) != busbars) {
+      connections_[index] = busbars;
+      position_change_tick_ = measurement.tick;
+    }
+    if (layout_.bays[index].coupled_busbar) {
+      continue;
+    }
+    if (connections_[index].any() && !connections_[index][bay.voltage_busbar]) {
+      bay.spare_records[bay.voltage_busbar] = records[bay.terminal_index];
+      bay.voltage_busbar = std::countr_zero(connections_[index].to_ulong());
+    }
+    reading.voltage_bus_index = bus_indices_[bay.voltage_busbar];
+    reading.shares_voltage_unit &= bay.voltage_busbar == 0;
+  }
+}
+
+void BusbarMonitor::swap_foreign_records(std::size_t busbar, std::span<TerminalRecord> records) {
+  for (std::size_t index = 0; index < bays_.size(); ++index) {
+    if (Bay& bay = bays_[index]; !layout_.bays[index].coupled_busbar && bay.voltage_busbar != busbar) {
+      std::swap(records[bay.terminal_index], bay.spare_records[busbar]);
+    }
+  }
+}
+
+void BusbarMonitor::read_currents(const Measurement& measurement, std::span<const TerminalRecord> records) {
+  are_cts_linear_ = std::ranges::all_of(
+      bays_, [&](const Bay& bay) { return records[bay.terminal_index].get_nonlinear_phases() == 0; });
+  for (std::size_t index = 0; index < bays_.size(); ++index) {
+    if (bays_[index].terminal_index < measurement.terminals.size()) {
+      const TerminalMeasurement& first = measurement.terminals[bays_[index].terminal_index];
+      const CoreMeasurement& second = first.second_core && first.second_core->is_valid ? *first.second_core : first;
+      // A coupler without a valid core reads 0. If it carries current, no selection then fits.
+      currents_[index] = second.is_valid ? std::array{first.is_valid ? first.current : second.current, second.current}
+                                         : std::array<ThreePhase, 2>{};
+    }
+  }
+}
+
+/// Returns the record of a bay whose BusMonitor has found a fault, or else a mismatch.
+const TerminalRecord* BusbarMonitor::find_leading_record(std::span<const TerminalRecord> records) const {
+  for (const TerminalFlag flag : {TerminalFlag::bus_faulted, TerminalFlag::bus_unbalanced}) {
+    for (const Bay& bay : bays_) {
+      if (records[bay.terminal_index].has_flag(flag)) {
+        return &records[bay.terminal_index];
+      }
+    }
+  }
+  return nullptr;
+}
+
+bool BusbarMonitor::References::add_sample(Tick sample_tick, const BayCurrents& currents) {
+  if (sample_tick < tick + kBusbarReferenceInterval) {
+    return false;
+  }
+  older = std::exchange(newer, currents);
+  tick = sample_tick;
+  return true;
+}
+
+void BusbarMonitor::update_reference(Tick tick, std::span<const TerminalRecord> records) {
+  recent_references_.add_sample(tick, currents_);
+  const bool is_picked_up =
+      std::ranges::any_of(bays_, [&](const Bay& bay) { return records[bay.terminal_index].is_picked_up(); });
+  // The phasors take a cycle to follow the currents of new positions.
+  const bool is_outdated =
+      quiet_references_.tick < position_change_tick_ + kFilterSettlingTime + 2 * kBusbarReferenceInterval ||
+      tick >= quiet_references_.tick + kMaxBusbarReferenceAge;
+  if ((is_picked_up && !is_outdated) || !quiet_references_.add_sample(tick, currents_)) {
+    return;
+  }
+  if (are_busbars_balanced(layout_, read_connections_, currents_)) {
+    mismatch_start_ = Tick::max();
+    connections_ = read_connections_;
+  } else {
+    mismatch_start_ = std::min(mismatch_start_, tick);
+    connections_ = correct_connections(layout_, read_connections_, currents_).value_or(read_connections_);
+  }
+}
+
+/// Returns whether `fault_` is the present one.
+bool BusbarMonitor::update_fault(Tick tick, const TerminalRecord& leading) {
+  const std::optional<BusbarSelection> selection =
+      select_faulted_busbars(layout_, {read_connections_, recent_references_.older, currents_, are_cts_linear_});
+  candidate_tick_count_ = std::exchange(candidate_, selection) == selection ? candidate_tick_count_ + 1 : 1;
+  if (!leading.has_flag(TerminalFlag::bus_faulted)) {
+    return false;
+  }
+  const Tick onset = tick - std::chrono::milliseconds{leading.bus_age_ms};
+  if (fault_ && fault_->onset != onset && fault_->last_tick + 1ms < tick) {
+    fault_.reset();
+  }
+  if (selection && (fault_ ? (selection->busbars & fault_->selection.busbars).none() &&
+                                 selection != fault_->selection && candidate_tick_count_ >= kReselectionTickCount
+                           : candidate_tick_count_ >= kSelectionTickCount)) {
+    fault_ = {*selection, onset, fault_ ? tick : onset};
+    connections_ = selection->connections;
+  }
+  if (fault_) {
+    fault_->onset = onset;
+    fault_->last_tick = tick;
+  }
+  return fault_.has_value();
+}
+
+void BusbarMonitor::update_failure(Tick tick, FailureZone& zone, TerminalRecord& record) const {
+  if (!record.has_flag(TerminalFlag::breaker_failed)) {
+    zone.omitted = record.monitor_state.has_failure_timer ? zone.omitted : std::nullopt;
+    return;
+  }
+  if (!zone.omitted) {
+    const std::optional<BusbarSelection> selection =
+        fault_ && fault_->last_tick == tick
+            ? get_adjacent_busbars(layout_, fault_->selection.connections, zone.bay)
+            : select_adjacent_busbars(
+                  layout_, {read_connections_, quiet_references_.older, currents_, are_cts_linear_, false}, zone.bay);
+    zone.omitted = selection ? std::optional(omit_unselected(zone.listed_bays, *selection)) : std::nullopt;
+  }
+  record.omitted_breakers = zone.omitted.value_or(OmittedBreakers{});
+  if (!zone.omitted) {
+    record.set_flag(TerminalFlag::bad_quality);
+  }
+}
+
+void BusbarMonitor::update_records(const Measurement& measurement, std::span<TerminalRecord> records) {
+  const Tick tick = measurement.tick;
+  read_currents(measurement, records);
+  const TerminalRecord* leading = find_leading_record(records);
+  const bool is_faulted = leading != nullptr && update_fault(tick, *leading);
+  if (leading == nullptr) {
+    candidate_.reset();
+    update_reference(tick, records);
+  }
+  const std::uint16_t age_ms = is_faulted           ? encode_age(tick, fault_->window_start)
+                               : leading != nullptr ? leading->bus_age_ms
+                                                    : 0;
+  for (std::size_t index = 0; index < bays_.size(); ++index) {
+    TerminalRecord& record = records[bays_[index].terminal_index];
+    record.omitted_breakers = {};
+    if (leading != nullptr && !layout_.bays[index].coupled_busbar && !record.is_unmeasured()) {
+      record.set_flag(TerminalFlag::bus_unbalanced);
+      record.set_flag(TerminalFlag::bus_faulted, is_faulted);
+      record.bus_age_ms = age_ms;
+      record.omitted_breakers = is_faulted ? omit_unselected(listed_bays_, fault_->selection) : OmittedBreakers{};
+    }
+  }
+  for (FailureZone& zone : failure_zones_) {
+    TerminalRecord& record = records[zone.terminal_index];
+    if (zone.terminal_index != bays_[zone.bay].terminal_index) {
+      record.omitted_breakers = {};
+    }
+    update_failure(tick, zone, record);
+  }
+}
+
+std::vector<BusbarMonitor> make_busbar_monitors(const SubstationConfig& config) {
+  std::vector<BusbarMonitor> monitors;
+  for (std::size_t index = 0; index < config.buses.size(); ++index) {
+    if (std::ranges::count(config.buses, config.buses[index].id, &BusConfig::main_busbar) > 0) {
+      monitors.emplace_back(config, index);
+    }
+  }
+  return monitors;
+}
+
+}  // namespace wabp

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <array>
+#include <bitset>
+#include <optional>
+#include <span>
+
+#include "common/core/measurement.hpp"
+#include "common/core/static_vector.hpp"
+#include "common/core/station_layout.hpp"
+
+// Finds the part of a double busbar that a trip must isolate. The currents decide, and the positions of the selector
+// disconnectors only propose: one bay's positions may be wrong.
+namespace wabp {
+
+using BusbarSet = std::bitset<kMaxBusbars>;
+/// Bit `index`: BusbarLayout::bays[`index`].
+using BaySet = std::bitset<kMaxBusbarBays>;
+/// For each bay, the busbars to which it is connected. A bay on several ties them.
+using BayConnections = std::array<BusbarSet, kMaxBusbarBays>;
+/// For each bay and core, the current out of its busbar.
+using BayCurrents = std::array<std::array<ThreePhase, 2>, kMaxBusbarBays>;
+
+struct BusbarBay {
+  /// The busbars of its selector disconnectors, if it has any.
+  BusbarSet selectable_busbars;
+  /// Of a coupler: the busbar that its current enters. It has no selectors.
+  std::optional<std::size_t> coupled_busbar;
+};
+
+struct BusbarLayout {
+  std::size_t busbar_count = 0;
+  StaticVector<BusbarBay, kMaxBusbarBays> bays;
+  /// A smaller sum of currents is no mismatch.
+  double tolerance_pu = 0;
+};
+
+/// The busbars to isolate, and the bays whose breakers bound them.
+struct BusbarSelection {
+  BusbarSet busbars;
+  BaySet bays;
+  /// Those that explain the currents.
+  BayConnections connections{};
+
+  bool operator==(const BusbarSelection& other) const { return busbars == other.busbars && bays == other.bays; }
+};
+
+struct BusbarEvidence {
+  /// According to the position inputs.
+  const BayConnections& connections;
+  /// From before the disturbance.
+  const BayCurrents& reference;
+  const BayCurrents& currents;
+  bool are_cts_linear = true;
+  /// Otherwise a disconnector may have moved since, unseen by its position input.
+  bool is_reference_recent = true;
+};
+
+/// Returns the only part whose currents do not sum to zero. Returns nothing if the evidence fits no single part, or
+/// fits another busbar too.
+std::optional<BusbarSelection> select_faulted_busbars(const BusbarLayout& layout, const BusbarEvidence& evidence);
+
+/// The same for the parts on both sides of the breaker of `bay`, while no busbar is faulted.
+std::optional<BusbarSelection> select_adjacent_busbars(const BusbarLayout& layout, const BusbarEvidence& evidence,
+                                                       std::size_t bay);
+
+/// Returns the parts on both sides of the breaker of `bay`.
+BusbarSelection get_adjacent_busbars(const BusbarLayout& layout, const BayConnections& connections, std::size_t bay);
+
+/// Returns whether the currents of each part sum to zero.
+bool are_busbars_balanced(const BusbarLayout& layout, const BayConnections& connections, const BayCurrents& currents);
+
+/// Returns the only connections that differ from `connections` in one bay and balance `currents`, if there are such.
+std::optional<BayConnections> correct_connections(const BusbarLayout& layout, const BayConnections& connections,
+                                                  const BayCurrents& currents);
+
+}  // namespace wabp

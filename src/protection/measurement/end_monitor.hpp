@@ -1,0 +1,83 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "common/core/decision.hpp"
+#include "common/core/terminal_record.hpp"
+#include "protection/measurement/opposite_terminals.hpp"
+
+namespace wabp {
+
+/// Checks the disconnectors of each of the substation's ZoneConfig::ends against its currents, and sets
+/// TerminalRecord::end.
+class EndMonitor {
+ public:
+  /// No other member function allocates.
+  explicit EndMonitor(const SubstationConfig& config);
+
+  /// The currents and flags of `records` must be final.
+  void update_records(const Measurement& measurement, const OppositeTerminals& opposites,
+                      std::span<TerminalRecord> records);
+  /// `is_partial`: the decision omitted some of its zone's breakers.
+  void on_trip(std::size_t terminal_index, bool is_partial) {
+    terminals_[terminal_index].was_trip_partial = is_partial;
+  }
+  void reset_state();
+
+ private:
+  /// The currents of both cores of each of an end's CTs.
+  using CoreCurrents = StaticVector<std::array<ThreePhase, 2>, kMaxBranchTerminals>;
+
+  struct End {
+    /// Indexes into SubstationConfig::terminals, and into ::buses for each of those.
+    std::vector<std::size_t> terminals;
+    std::vector<std::size_t> buses;
+    /// Every terminal of the substation at the end's nominal voltage.
+    std::vector<std::size_t> level_terminals;
+    std::uint8_t number = 0;
+    bool has_disconnector = false;
+    /// The sum of the CTs' CurrentThresholds::pickup.
+    double noise_pu = 0;
+    /// Bounds the shunt susceptance of the whole element.
+    double shunt_pu = 0;
+  };
+
+  struct History {
+    bool reads_open = false;
+    /// At the latest tick, the currents of linear CTs do not sum to zero.
+    bool has_proven_current = false;
+    /// The currents have summed to zero for a cycle, and have not failed to for longer than a fault since.
+    bool is_idle = false;
+    /// Consecutive ticks that contradicted `is_idle`.
+    int disagreement_count = 0;
+    bool is_coupled = false;
+    /// In the present disturbance, the CTs have changed while their sum has not. Saturation can then unbalance them.
+    bool has_passed_through = false;
+    /// The readings before the present disturbance, and whether no CT of `End::level_terminals` carried a current.
+    CoreCurrents reference_currents{};
+    StaticVector<ThreePhase, kMaxBranchTerminals> reference_voltages{};
+    bool was_level_idle = false;
+  };
+
+  struct Terminal {
+    std::optional<std::size_t> end_index;
+    bool was_trip_partial = false;
+    /// The omissions of the present breaker failure, which must be the same at each of its ticks.
+    std::optional<std::pair<bool, bool>> omissions;
+  };
+
+  static void update_history(const End& end, const Measurement& measurement, std::span<const TerminalRecord> records,
+                             History& history);
+  static bool detect_infeed(const End& end, const Measurement& measurement, std::span<const TerminalRecord> records,
+                            CoreCurrents currents, History& history);
+  bool may_omit_far_breakers(std::size_t terminal_index, const TerminalRecord& record) const;
+
+  std::vector<End> ends_;
+  /// For each of `ends_`.
+  std::vector<History> histories_;
+  /// For each of SubstationConfig::terminals.
+  std::vector<Terminal> terminals_;
+};
+
+}  // namespace wabp

@@ -1,0 +1,53 @@
+#include "protection/measurement/reference_history.hpp"
+
+#include <algorithm>
+
+#include "common/core/protection_settings.hpp"
+
+namespace wabp {
+namespace {
+
+/// 0.01 Hz, in radians a tick.
+constexpr double kSteadySlipTolerance = 6.3e-5;
+constexpr double kMinTrackingVoltagePu = 0.5;
+
+}  // namespace
+
+ReferenceHistory::ReferenceHistory(std::size_t sample_count, std::size_t terminal_count)
+    : samples_(sample_count, BusSample{.tick = Tick{-1s}, .currents = std::vector<ThreePhase>(terminal_count)}) {}
+
+void ReferenceHistory::add_sample(const BusSample& sample) {
+  const Tick newest_tick = samples_.front().tick;
+  if (get_checkpoint_tick(sample.tick) <= newest_tick) {
+    return;
+  }
+  if (sample.tick - newest_tick > kCheckpointInterval * std::ssize(samples_)) {
+    std::fill(samples_.begin(), samples_.end(), sample);
+    return;
+  }
+  track_frequency(sample);
+  std::rotate(samples_.begin(), samples_.end() - 1, samples_.end());
+  samples_.front() = sample;
+}
+
+void ReferenceHistory::track_frequency(const BusSample& sample) {
+  const BusSample& previous = samples_.front();
+  if (std::min(get_max_magnitude(sample.voltage), get_max_magnitude(previous.voltage)) < kMinTrackingVoltagePu) {
+    return;
+  }
+  const double angle = std::arg(compute_complex_power(sample.voltage, previous.voltage));
+  recent_slips_ = {angle / to_milliseconds(sample.tick - previous.tick), recent_slips_[0], recent_slips_[1]};
+  const auto [lowest, highest] = std::minmax_element(recent_slips_.begin(), recent_slips_.end());
+  if (*highest - *lowest < kSteadySlipTolerance) {
+    slip_ = (*highest + *lowest) / 2;
+  }
+}
+
+Reference ReferenceHistory::make_reference(const BusSample& sample, Tick tick) const {
+  // The tangent half-angle form has unit magnitude and needs no trigonometric call.
+  const double half_angle = slip_ * static_cast<double>((tick - sample.tick).count()) / 2;
+  const double tangent = half_angle * (1 + half_angle * half_angle / 3);
+  return {sample, Phasor{1 - tangent * tangent, 2 * tangent} / (1 + tangent * tangent)};
+}
+
+}  // namespace wabp

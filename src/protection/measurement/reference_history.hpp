@@ -1,0 +1,47 @@
+#pragma once
+
+#include <array>
+#include <vector>
+
+#include "common/core/phasor_math.hpp"
+#include "protection/measurement/bus_sample.hpp"
+
+namespace wabp {
+
+/// An earlier sample, with the rotation that an off-nominal frequency has caused since.
+class Reference {
+ public:
+  Reference(const BusSample& sample, Phasor rotation) : sample_(sample), rotation_(rotation) {}
+
+  ThreePhase get_voltage() const { return scale_phasors(sample_.voltage, rotation_); }
+  ThreePhase get_current(std::size_t index) const { return scale_phasors(sample_.currents[index], rotation_); }
+
+ private:
+  const BusSample& sample_;
+  Phasor rotation_;
+};
+
+/// The first sample of each of the latest checkpoint intervals of one bus section.
+class ReferenceHistory {
+ public:
+  ReferenceHistory(std::size_t sample_count, std::size_t terminal_count);
+
+  /// Keeps `sample` if it is the first of its checkpoint interval.
+  void add_sample(const BusSample& sample);
+
+  /// Returns the pre-fault reference of the superimposed quantities. Requires one earlier call of add_sample().
+  Reference get_oldest(Tick tick) const { return make_reference(samples_.back(), tick); }
+  Reference get_newest(Tick tick) const { return make_reference(samples_.front(), tick); }
+
+ private:
+  Reference make_reference(const BusSample& sample, Tick tick) const;
+  void track_frequency(const BusSample& sample);
+
+  /// Newest first.
+  std::vector<BusSample> samples_;
+  /// The voltage's rotation in radians a tick: in each of the last intervals, and the last steady value.
+  std::array<double, 3> recent_slips_{};
+  double slip_ = 0;
+};
+
+}  // namespace wabp

@@ -1,0 +1,211 @@
+#include "protection/rule/breaker_selection.hpp"
+
+#include <algorithm>
+#include <bitset>
+
+#include "protection/rule/two_core_check.hpp"
+
+namespace wabp {
+namespace {
+
+/// The errors of two class 5P CTs in a bay's through current, and a clock error of 0.2 ms between their merging units.
+constexpr std::int64_t kBayErrorPercent = 15;
+
+using EndRecords = StaticVector<const TerminalRecord*, kMaxBranchTerminals>;
+
+EndRecords find_end_records(const ZoneEnd& end, const Evidence& evidence) {
+  EndRecords records;
+  for (const TaggedRecord& tagged : evidence.records) {
+    if (std::ranges::count(end.terminals, tagged.record.terminal) > 0 && records.size() < records.capacity()) {
+      records.push_back(&tagged.record);
+    }
+  }
+  return records;
+}
+
+bool is_end_isolated(const EndRecords& records) {
+  return std::ranges::all_of(records, [](const TerminalRecord* record) { return record->end.is_isolated; });
+}
+
+/// Returns whether no current leaves the part of a zone that `records` bound, with some choice of their cores.
+bool is_part_balanced(const ZoneSettings& settings, ZoneRecords records) {
+  return any_core_choice(records, [&](const auto& choice) {
+    return std::ranges::all_of(std::array{0, 1, 2}, [&](std::size_t phase) {
+      IntegerPhasor sum;
+      std::int64_t largest = 0;
+      std::int64_t tolerance = settings.pickup_milli_pu * kCurrentUnitsPerPu / 2000;
+      for (const PhaseCurrents* currents : choice) {
+        sum += decode_phase(*currents, phase);
+        largest = std::max(largest, compute_magnitude(decode_phase(*currents, phase)));
+        tolerance += std::abs(currents->charging_bound * get_scale(*currents));
+      }
+      return compute_magnitude(sum) <= tolerance + largest * kBayErrorPercent / 100;
+    });
+  });
+}
+
+/// Saturation by a through current unbalances a healthy part too, but does not couple its ends.
+bool feeds_fault(const ZoneSettings& settings, const EndRecords& part) {
+  return std::ranges::any_of(part, [](const TerminalRecord* record) { return record->end.is_coupled; }) &&
+         !is_part_balanced(settings, as_span(part));
+}
+
+EndRecords find_sibling_records(ZoneRecords records, const TerminalRecord& record) {
+  EndRecords siblings;
+  std::ranges::copy_if(records, std::back_inserter(siblings),
+                       [&](const TerminalRecord* other) { return other->end.number == record.end.number; });
+  return siblings;
+}
+
+/// Open disconnectors divide a branch into parts: the stub of each isolated end, and the element with the other ends.
+void omit_balanced_parts(const ZoneConfig& zone, const Evidence& evidence, BreakerSelection& breakers) {
+  EndRecords connected_records;
+  for (const ZoneEnd& end : zone.get_ends()) {
+    if (const EndRecords records = find_end_records(end, evidence); !is_end_isolated(records)) {
+      connected_records.insert(connected_records.end(), records.begin(), records.end());
+    }
+  }
+  if (connected_records.size() == evidence.records.size()) {
+    return;
+  }
+  for (const ZoneEnd& end : zone.get_ends()) {
+    const EndRecords records = find_end_records(end, evidence);
+    if (!feeds_fault(zone.settings, is_end_isolated(records) ? records : connected_records)) {
+      const auto is_omitted = [&](const ZoneTerminal& breaker) {
+        return std::ranges::count(end.breakers, breaker.terminal) > 0;
+      };
+      breakers.erase(std::remove_if(breakers.begin(), breakers.end(), is_omitted), breakers.end());
+    }
+  }
+}
+
+/// Returns whether the breakers of `side`, which is one side of a disconnector, may trip whatever its true position.
+bool may_trip_side(const ZoneSettings& settings, const EndRecords& side) {
+  const auto is_closed = [](const TerminalRecord* record) { return record->has_flag(TerminalFlag::breaker_closed); };
+  if (std::ranges::none_of(side, is_closed)) {
+    return true;
+  }
+  const auto is_coupled = [](const TerminalRecord* record) { return record->end.is_coupled; };
+  const bool is_one_end = std::ranges::all_of(
+      side, [&](const TerminalRecord* record) { return record->end.number == side.front()->end.number; });
+  // Two ends can exchange a current without feeding the fault.
+  return std::ranges::any_of(side, is_coupled) && (is_one_end || !is_part_balanced(settings, as_span(side)));
+}
+
+/// Returns whether `breaker` of the substation is at an isolated end of the branch in front of `far_terminal`.
+bool is_breaker_isolated(TerminalId breaker, TerminalId far_terminal, const SubstationConfig& config,
+                         std::span<const TerminalRecord> records) {
+  for (const ZoneConfig& branch : config.zones) {
+    if (std::ranges::count(branch.terminals, far_terminal, &ZoneTerminal::terminal) == 0) {
+      continue;
+    }
+    for (const ZoneEnd& end : branch.get_ends()) {
+      if (std::ranges::count(end.breakers, breaker) > 0) {
+        EndRecords end_records;
+        for (const TerminalId terminal : end.terminals) {
+          end_records.push_back(&records[find_terminal_index(config, terminal)]);
+        }
+        return is_end_isolated(end_records) && std::ranges::all_of(end_records, &TerminalRecord::is_usable) &&
+               (is_part_balanced(branch.settings, as_span(end_records)) ||
+                std::ranges::any_of(end_records, &TerminalRecord::may_be_saturated));
+      }
+    }
+  }
+  return false;
+}
+
+/// Returns whether ZoneConfig::far_breakers lists `breaker`, and `is_side_open` holds for each side that does. Parallel
+/// lines can share a far breaker.
+template <class Predicate>
+bool is_separated(const ZoneConfig& zone, TerminalId breaker, Predicate is_side_open) {
+  const auto has_breaker = [&](const FarBreakers& side) { return std::ranges::count(side.breakers, breaker) > 0; };
+  return std::ranges::any_of(zone.get_far_breakers(), has_breaker) &&
+         std::ranges::all_of(zone.get_far_breakers(),
+                             [&](const FarBreakers& side) { return !has_breaker(side) || is_side_open(side); });
+}
+
+void omit_far_breakers(const ZoneConfig& zone, const TerminalRecord& record, BreakerSelection& breakers) {
+  const auto is_omitted = [&](const ZoneTerminal& breaker) {
+    return is_separated(zone, breaker.terminal, [&](const FarBreakers& side) {
+      return side.terminal == record.terminal ? record.end.omits_far_breakers : record.end.omits_opposite_far_breakers;
+    });
+  };
+  breakers.erase(std::remove_if(breakers.begin(), breakers.end(), is_omitted), breakers.end());
+}
+
+void omit_healthy_busbars(const ZoneConfig& zone, const Evidence& evidence, BreakerSelection& breakers) {
+  const auto tagged = std::ranges::find_if(evidence.records, [&](const TaggedRecord& candidate) {
+    return candidate.record.has_flag(TerminalFlag::breaker_failed) == (zone.kind == ZoneKind::breaker_failure);
+  });
+  const std::bitset<kMaxBusbarBays> mask(tagged != evidence.records.end() ? tagged->record.omitted_breakers.mask : ~0U);
+  const auto is_omitted = [&](const ZoneTerminal& breaker) {
+    const std::size_t index =
+        std::ranges::find(*zone.busbar_breakers, breaker.terminal) - zone.busbar_breakers->begin();
+    return index < std::min(zone.busbar_breakers->size(), mask.size()) && mask[index];
+  };
+  breakers.erase(std::remove_if(breakers.begin(), breakers.end(), is_omitted), breakers.end());
+}
+
+}  // namespace
+
+bool are_far_breakers_isolated(const ZoneConfig& zone, const Decision& decision, const SubstationConfig& config,
+                               std::span<const TerminalRecord> records) {
+  if (!zone.far_breakers || zone.terminals.front().substation == config.id || records.empty()) {
+    return false;
+  }
+  return std::ranges::all_of(as_span(decision.breakers), [&](TerminalId breaker) {
+    const auto is_isolated_from = [&](const FarBreakers& side) {
+      return is_breaker_isolated(breaker, side.terminal, config, records);
+    };
+    return find_terminal_index(config, breaker) == records.size() || is_separated(zone, breaker, is_isolated_from);
+  });
+}
+
+bool are_disconnectors_proven(const ZoneSettings& settings, ZoneRecords records) {
+  if (std::ranges::none_of(
+          records, [](const TerminalRecord* record) { return record->end.is_unproven || record->end.is_isolated; })) {
+    return true;
+  }
+  if (records.size() > kMaxBranchTerminals) {
+    return false;
+  }
+  EndRecords connected;
+  std::ranges::copy_if(records, std::back_inserter(connected),
+                       [](const auto* record) { return !record->end.is_isolated; });
+  // An open position may be wrong too, and the first ticks of a weak infeed through it are under the tolerance.
+  const auto is_established = [](const TerminalRecord* record) {
+    return record->end.is_coupled && record->since_age_ms >= kPersistenceTickCount;
+  };
+  if (connected.size() < records.size() && std::ranges::none_of(records, is_established) &&
+      !std::ranges::all_of(
+          records, [&](const auto* record) { return feeds_fault(settings, find_sibling_records(records, *record)); })) {
+    return false;
+  }
+  if (connected.size() < records.size() && !feeds_fault(settings, connected)) {
+    return std::ranges::any_of(records, [&](const TerminalRecord* record) {
+      return record->end.is_isolated && feeds_fault(settings, find_sibling_records(records, *record));
+    });
+  }
+  return std::ranges::all_of(connected, [&](const TerminalRecord* record) {
+    std::array<EndRecords, 2> sides;
+    for (const TerminalRecord* other : connected) {
+      sides[other->end.number == record->end.number ? 0 : 1].push_back(other);
+    }
+    return !record->end.is_unproven || (may_trip_side(settings, sides[0]) && may_trip_side(settings, sides[1]));
+  });
+}
+
+BreakerSelection select_breakers(const ZoneConfig& zone, const Evidence& evidence) {
+  BreakerSelection breakers(zone.breakers.begin(), zone.breakers.end());
+  if (zone.ends) {
+    omit_balanced_parts(zone, evidence, breakers);
+  } else if (zone.far_breakers) {
+    omit_far_breakers(zone, evidence.records.front().record, breakers);
+  }
+  if (zone.busbar_breakers) {
+    omit_healthy_busbars(zone, evidence, breakers);
+  }
+  return breakers;
+}
+
+}  // namespace wabp

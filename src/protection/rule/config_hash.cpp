@@ -1,0 +1,59 @@
+#include "protection/rule/config_hash.hpp"
+
+#include <set>
+#include "common/wire/authenticator.hpp"
+
+namespace wabp {
+namespace {
+
+/// Increment it when evaluate_zone() changes its result for any input.
+constexpr std::uint8_t kRuleVersion = 3;
+
+/// Replaces `digest` with the MAC of `values` under `digest`.
+template <class... Values>
+void update_digest(Mac& digest, const Values&... values) {
+  std::array<std::uint8_t, (sizeof(Values) + ...)> buffer{};
+  Encoder encoder(buffer);
+  (encoder.write(values), ...);
+  digest = compute_mac(digest, encoder.get_bytes());
+}
+
+ConfigHash compute_hash(const ZoneConfig& zone, const ZoneSettings& settings, std::uint8_t rule_version) {
+  const bool includes_breakers = rule_version == 1 || zone.kind != ZoneKind::breaker_failure;
+  Mac digest{};
+  update_digest(digest, rule_version, zone.id, zone.kind, zone.area, settings,
+                static_cast<std::uint32_t>(zone.terminals.size()));
+  for (const auto terminals :
+       {std::span(zone.terminals), std::span(zone.breakers).first(includes_breakers ? zone.breakers.size() : 0)}) {
+    for (const ZoneTerminal& terminal : terminals) {
+      update_digest(digest, terminal);
+    }
+  }
+  for (const ZoneEnd& end : zone.get_ends()) {
+    for (const std::vector<TerminalId>* ids : {&end.terminals, &end.breakers}) {
+      // The order within an end has no meaning.
+      for (const TerminalId id : std::set(ids->begin(), ids->end())) {
+        update_digest(digest, id);
+      }
+      update_digest(digest, static_cast<std::uint32_t>(ids->size()));
+    }
+  }
+  return Decoder(digest).read_value<ConfigHash>();
+}
+
+}  // namespace
+
+ConfigHash compute_config_hash(const ZoneConfig& zone, const ZoneSettings& settings) {
+  return compute_hash(zone, settings, kRuleVersion);
+}
+
+bool is_logged_config_hash(const ZoneConfig& zone, const ZoneSettings& settings, ConfigHash hash) {
+  for (std::uint8_t rule_version = 1; rule_version <= kRuleVersion; ++rule_version) {
+    if (hash == compute_hash(zone, settings, rule_version)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+}  // namespace wabp

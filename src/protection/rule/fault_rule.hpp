@@ -1,0 +1,43 @@
+#pragma once
+
+#include <optional>
+
+#include "common/core/config.hpp"
+#include "common/core/refusal.hpp"
+#include "common/core/reporting_threshold.hpp"
+#include "protection/rule/record_summary.hpp"
+
+namespace wabp {
+
+inline bool is_branch_zone(const ZoneConfig& zone) {
+  return zone.kind == ZoneKind::line || zone.kind == ZoneKind::transformer;
+}
+
+struct RuleResult {
+  bool is_trip = false;
+  /// With `is_trip`, the decision's window. Otherwise the candidate window of a zone that may be faulted, if any.
+  std::optional<Window> window;
+  /// Why a zone with a candidate window does not trip.
+  RefusalReason reason = RefusalReason::missing_frames;
+  /// The records prove that the zone carries no fault current.
+  bool is_healthy = false;
+
+  bool operator==(const RuleResult&) const = default;
+};
+
+/// The fault rule; see docs/fault-rule.md. Pure, in integer arithmetic, and defined for any values in `records`.
+RuleResult evaluate_zone(ZoneId zone, ZoneKind kind, const ZoneSettings& settings, Tick tick,
+                         const RecordSummary& summary);
+
+inline RuleResult evaluate_zone(ZoneId zone, ZoneKind kind, const ZoneSettings& settings, Tick tick,
+                                ZoneRecords records) {
+  return evaluate_zone(zone, kind, settings, tick, RecordSummary(records));
+}
+
+/// Returns whether the complete `records` of a branch exceed its characteristic, or that of make_reporting_settings().
+bool has_reportable_mismatch(const ZoneSettings& settings, ZoneRecords records);
+
+/// Returns the instant from which nothing executes for `window`.
+Timestamp get_window_close_time(const Window& window, const ZoneSettings& settings, const TimingSettings& timing);
+
+}  // namespace wabp

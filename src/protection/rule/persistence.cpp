@@ -1,0 +1,193 @@
+#include "protection/rule/persistence.hpp"
+
+#include "common/core/reporting_threshold.hpp"
+#include "protection/rule/instant_currents.hpp"
+#include "protection/rule/two_core_check.hpp"
+
+namespace wabp {
+namespace {
+
+constexpr auto kMinFlowingCurrent = static_cast<std::int64_t>(kMinActiveCurrentPu * kCurrentUnitsPerPu);
+/// A flowing differential exceeds this share of its phasor.
+constexpr std::int64_t kMinPhasorPercent = 20;
+/// The share of the phasor that a persistent differential exceeds in each of its latest ticks. The charging current of
+/// a line that rings after an external fault changes its sign sooner.
+constexpr std::int64_t kMinSustainedPhasorPercent = 50;
+/// What a sinusoid exceeds for three ticks, as a share of its RMS value. The samples include the charging current.
+constexpr std::int64_t kSustainedRmsPercent = 120;
+/// Saturation that leaves the signs of linearity takes at most this multiple of the current that passed before it.
+constexpr std::int64_t kMaxHiddenLossMultiple = 2;
+/// In each tick.
+constexpr std::int64_t kThroughRetentionPercent = 95;
+
+std::int64_t compute_phasor_magnitude(ZoneRecords records, std::size_t phase) {
+  IntegerPhasor phasor;
+  for (const TerminalRecord* record : records) {
+    phasor += decode_phase(record->currents, phase);
+  }
+  return compute_magnitude(phasor);
+}
+
+/// Returns `percent` of the differential's largest phasor, but at least kMinFlowingCurrent.
+std::int64_t compute_flow_threshold(ZoneRecords records, std::int64_t percent) {
+  const std::int64_t magnitude = std::max({compute_phasor_magnitude(records, 0), compute_phasor_magnitude(records, 1),
+                                           compute_phasor_magnitude(records, 2)});
+  return std::max(kMinFlowingCurrent, percent * magnitude / 100);
+}
+
+std::int64_t get_pickup_current(const ZoneSettings& settings) {
+  return std::int64_t{settings.pickup_milli_pu} * kCurrentUnitsPerPu / 1000;
+}
+
+/// False for the records that releases up to 0.6.0 logged, and for a source without instantaneous values.
+bool has_all_samples(ZoneRecords records) {
+  return std::ranges::all_of(
+      records, [](const TerminalRecord* record) { return record->samples || !has_current_change(record->direction); });
+}
+
+/// What one tick's records show about the differential of the last ticks.
+class RecentDifferential {
+ public:
+  /// `peaks` are those of the last ticks, if they are known.
+  RecentDifferential(const ZoneSettings& settings, ZoneRecords records, const std::optional<CurrentPeaks>& peaks = {})
+      : records_(records), peaks_(peaks) {
+    if (records.empty() || !has_all_samples(records) || !std::ranges::all_of(records, &TerminalRecord::is_usable) ||
+        !exceeds_pickup(settings, records, kDropoutPercent)) {
+      return;
+    }
+    saturation_bounds_ = bound_saturation_errors(settings, records);
+    std::int64_t charging_bound = 0;
+    for (const TerminalRecord* record : records) {
+      charging_bound += std::abs(record->currents.charging_bound * get_scale(record->currents));
+    }
+    const std::int64_t threshold = kMinFlowingCurrent + kSustainedRmsPercent * charging_bound / 100;
+    for (std::size_t phase = 0; phase < kPhaseCount; ++phase) {
+      const auto get_value = [&](Instant instant) {
+        return InstantCurrents(records, instant, phase).get_differential();
+      };
+      const auto [lowest, highest] = std::minmax({get_value(0), get_value(1), get_value(2)});
+      sustained_[phase] = lowest > threshold ? lowest : (highest < -threshold ? highest : 0);
+      saturation_bounds_[phase] = std::min(saturation_bounds_[phase], bound_measured_saturation(phase));
+    }
+  }
+
+  /// Returns the value nearest to zero of the last three ticks, or 0 unless they all flow with one sign.
+  std::int64_t get_sustained(std::size_t phase) const { return sustained_[phase]; }
+  /// Returns whether the differential is sustained, and now exceeds `current` and the error of saturation.
+  bool exceeds_current(std::size_t phase, std::int64_t current) const {
+    return sustained_[phase] != 0 && get_proven_current(0, phase) > current;
+  }
+  bool is_strongly_sustained(std::size_t phase) const {
+    return exceeds_current(phase, 0) &&
+           std::abs(sustained_[phase]) > compute_flow_threshold(records_, kMinSustainedPhasorPercent);
+  }
+  bool is_persistent(std::size_t phase) const {
+    return is_strongly_sustained(phase) &&
+           get_proven_current(kEarlierInstant, phase) > compute_flow_threshold(records_, kMinPhasorPercent);
+  }
+
+  /// Returns whether a fault behind an end may have driven a CT so far into saturation that get_proven_current() is
+  /// wrong. Such a CT can read the opposite sign, and the bound of a single core is only a share of the phasor.
+  bool may_be_deeply_saturated(std::size_t phase) const {
+    const auto feeds_fault_behind = [phase](const TerminalRecord* end) {
+      return (end->get_reverse_fault_phases() >> phase & 1U) != 0;
+    };
+    const std::int64_t current = std::abs(InstantCurrents(records_, 0, phase).get_differential());
+    const bool has_single_core = count_two_core_ends(records_) < records_.size();
+    if (std::ranges::none_of(records_, feeds_fault_behind) || saturation_bounds_[phase] == 0 ||
+        (!has_single_core && current > saturation_bounds_[phase])) {
+      return false;
+    }
+    // A travelling wave can give a faulted line's end that direction too, but no through current.
+    return !peaks_ || current < kMaxThroughGrowth * peaks_->recent_through[phase];
+  }
+
+ private:
+  /// The bounds in the records outlast an external fault, and follow a failed core too. A through current shows at two
+  /// terminals before it saturates a CT, so the measured currents give a more exact bound.
+  std::int64_t bound_measured_saturation(std::size_t phase) const {
+    if (!peaks_) {
+      return std::numeric_limits<std::int64_t>::max();
+    }
+    std::int64_t load = 0;
+    bool is_linear = true;
+    for (const TerminalRecord* end : records_) {
+      is_linear &= has_linear_cores(*end, phase);
+      load = std::max(load, get_reference_peak(*end, phase));
+    }
+    return load +
+           (is_linear ? kMaxHiddenLossMultiple * peaks_->through[phase] : kMaxThroughGrowth * peaks_->minor[phase]);
+  }
+
+  /// Returns the magnitude of the differential, or 0 if saturation can explain it.
+  std::int64_t get_proven_current(Instant instant, std::size_t phase) const {
+    const InstantCurrents currents(records_, instant, phase);
+    const std::int64_t current = std::abs(currents.get_differential());
+    return currents.is_fed_by_all() || current > saturation_bounds_[phase] ? current : 0;
+  }
+
+  ZoneRecords records_;
+  std::optional<CurrentPeaks> peaks_;
+  PhaseBounds saturation_bounds_{};
+  std::array<std::int64_t, kPhaseCount> sustained_{};
+};
+
+bool is_flowing(ZoneRecords records, std::size_t phase) {
+  return std::abs(InstantCurrents(records, 0, phase).get_differential()) >
+         compute_flow_threshold(records, kMinPhasorPercent);
+}
+
+}  // namespace
+
+bool is_differential_persistent(const ZoneSettings& settings, ZoneRecords records) {
+  const RecentDifferential differential(settings, records);
+  return differential.is_persistent(0) || differential.is_persistent(1) || differential.is_persistent(2);
+}
+
+void CurrentPeaks::add_records(ZoneRecords records) {
+  for (std::size_t phase = 0; phase < kPhaseCount; ++phase) {
+    recent_through[phase] = recent_through[phase] * kThroughRetentionPercent / 100;
+    for (Instant instant = 0; instant <= kEarlierInstant; ++instant) {
+      const InstantCurrents currents(records, instant, phase);
+      recent_through[phase] = std::max(recent_through[phase], currents.get_through_current());
+      through[phase] = std::max(through[phase], currents.get_through_current());
+      minor[phase] = std::max(minor[phase], currents.get_minor_current());
+    }
+  }
+}
+
+bool has_differential_outlasted_pulse(const ZoneSettings& settings, ZoneRecords evidence, const LaterRecords& later) {
+  const RecentDifferential differential(settings, later.records,
+                                        later.preceding_records.empty() ? std::nullopt : std::optional(later.peaks));
+  const auto follows_pulse = [&](int tick_count) {
+    return later.delay >= (kPersistenceTickCount - 1 + tick_count) * 1ms;
+  };
+  const RecentDifferential preceding(settings,
+                                     follows_pulse(2 * kLatestTickCount - 1) ? later.preceding_records : ZoneRecords{});
+  // An end that has not picked up yet has no samples, although its current may have changed by twice the pickup. The
+  // samples of a gradual fault hold only its growth, so the limit is lower for a weak decision.
+  const std::int64_t least_current =
+      std::min(2 * get_pickup_current(settings), compute_flow_threshold(evidence, kMinSustainedPhasorPercent));
+  for (std::size_t phase = 0; phase < kPhaseCount; ++phase) {
+    const bool is_large = differential.exceeds_current(phase, least_current);
+    // A saturated CT reports only a small part of its current, but with one sign for longer than a line rings.
+    const bool has_long_run = differential.get_sustained(phase) * preceding.get_sustained(phase) > 0 &&
+                              (is_large || preceding.exceeds_current(phase, least_current));
+    const bool is_sustained = has_long_run || (is_large && differential.is_strongly_sustained(phase));
+    const bool is_decided_phase =
+        is_flowing(evidence, phase) &&
+        compute_phasor_magnitude(evidence, phase) >= compute_flow_threshold(evidence, kMinSustainedPhasorPercent);
+    const bool has_lasted =
+        (is_large && differential.is_persistent(phase)) || (follows_pulse(0) && is_sustained && is_decided_phase);
+    if (has_lasted && !differential.may_be_deeply_saturated(phase)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+bool may_be_ended_pulse(ZoneRecords records) {
+  return has_all_samples(records) && !is_flowing(records, 0) && !is_flowing(records, 1) && !is_flowing(records, 2);
+}
+
+}  // namespace wabp

@@ -1,0 +1,56 @@
+#pragma once
+
+#include "common/core/decision.hpp"
+#include "protection/rule/differential.hpp"
+
+namespace wabp {
+
+/// A through current can grow to this multiple of what a CT read before it saturated.
+inline constexpr int kMaxThroughGrowth = 5;
+
+/// Returns whether a branch's differential current has flowed with one sign for three ticks up to that of `records`,
+/// and also flowed 7 to 9 ticks earlier. No single pulse does both, and the error of a CT that an external fault has
+/// saturated counts at neither time. No record may be missing.
+bool is_differential_persistent(const ZoneSettings& settings, ZoneRecords records);
+
+/// The largest instantaneous currents of a branch over some ticks.
+struct CurrentPeaks {
+  /// Of InstantCurrents::get_through_current() and ::get_minor_current().
+  PhaseBounds through{};
+  PhaseBounds minor{};
+  /// Like `through`, but halved in about 14 ticks.
+  PhaseBounds recent_through{};
+
+  /// Call once for each tick, with no records if any is missing.
+  void add_records(ZoneRecords records);
+};
+
+/// A branch's records of a tick after the evidence of a decision.
+struct LaterRecords {
+  std::chrono::milliseconds delay{};
+  ZoneRecords records;
+  /// Those of kLatestTickCount ticks earlier. Empty if any is missing.
+  ZoneRecords preceding_records;
+  /// Of the evidence, and of all records from it to these.
+  CurrentPeaks peaks;
+};
+
+/// Returns whether the differential of `later` is persistent, or is sustained after any pulse in `evidence` has ended.
+bool has_differential_outlasted_pulse(const ZoneSettings& settings, ZoneRecords evidence, const LaterRecords& later);
+
+inline StaticVector<const TerminalRecord*, kMaxZoneTerminals> list_records(const Evidence& evidence) {
+  StaticVector<const TerminalRecord*, kMaxZoneTerminals> records;
+  for (const TaggedRecord& tagged : evidence.records) {
+    records.push_back(&tagged.record);
+  }
+  return records;
+}
+
+inline bool is_differential_persistent(const ZoneSettings& settings, const Evidence& evidence) {
+  return is_differential_persistent(settings, as_span(list_records(evidence)));
+}
+
+/// Returns whether a branch's differential may be that of a pulse which has ended. No record may be missing.
+bool may_be_ended_pulse(ZoneRecords records);
+
+}  // namespace wabp

@@ -1,0 +1,56 @@
+// The part of MasterAuthority that adapts the lease, the timeouts and the watchdog's threshold to the delays' tails.
+
+#include "protocol/authority/master_authority.hpp"
+
+namespace wabp {
+namespace {
+
+/// A tail above this value shows a noisy host or network.
+constexpr Duration kNoisyTail = 2ms;
+
+/// A small tail is jitter, which is bounded. Stalls and queues are often over twice as long as their tail.
+Duration compute_timeout(Duration tail) { return std::max(2 * tail, 3 * tail - kNoisyTail); }
+
+}  // namespace
+
+void MasterAuthority::record_round_trip(Timestamp received_at) {
+  // A bid that this master sent amid its own stall says nothing about the path.
+  if (received_at >= timers_.grace_period_end) {
+    round_trip_tail_.add_sample(witness_links_.compute_round_trip_rise(membership_.get_witnesses(), received_at),
+                                received_at);
+  }
+}
+
+void MasterAuthority::record_stall(Timestamp now) {
+  // A quiet standby serves the holder's stalls in time, but only under a short lease.
+  if (is_bidding_ && (!was_replaceable_holder_ || get_delay_tail() > kNoisyTail)) {
+    stall_tail_.add_sample(now - timers_.bid_sent_at - get_idle_bid_interval(area_.authority), now);
+  }
+}
+
+void MasterAuthority::review_lease(Timestamp now) {
+  round_trip_tail_.apply_decay(now);
+  stall_tail_.apply_decay(now);
+  // After a crash, the witnesses' grants must end before the watchdog's does.
+  const Duration max_timeout = get_max_grant_length(area_) - kMarginAboveTimeout - compute_quorum_round_trip();
+  requested_timeout_ = std::max(std::min(compute_timeout(get_delay_tail()), max_timeout), Duration{});
+}
+
+Duration MasterAuthority::compute_quorum_round_trip() const {
+  return -2 * compute_quorum_value(membership_.get_witnesses(),
+                                   [&](NodeId witness) { return -witness_links_.get_delay(witness); });
+}
+
+Duration MasterAuthority::get_stall_threshold(Timestamp now) const {
+  return now < timers_.deciding_until ? Duration{} : compute_timeout(stall_tail_.get_tail());
+}
+
+LeaseStatus MasterAuthority::get_lease_status(Timestamp now) const {
+  const AuthoritySettings& settings = area_.authority;
+  const Duration timeout = get_failure_timeout(settings, requested_timeout_);
+  const Duration handover_time = compute_quorum_round_trip() + timeout + get_release_allowance(settings);
+  return {get_grant_margin(settings, requested_timeout_), timeout,
+          is_peer_healthy(now) && handover_time <= area_.timing.command_deadline};
+}
+
+}  // namespace wabp

@@ -1,0 +1,37 @@
+#include "protocol/authority/tail_estimator.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+namespace wabp {
+namespace {
+
+constexpr Duration kEpisodeLength = 50ms;
+constexpr Duration kEpisodeLifetime = 1s;
+constexpr std::chrono::duration<double> kTailHalfLife = 60s;
+
+}  // namespace
+
+void TailEstimator::add_sample(Duration value, Timestamp now) {
+  for (Episode& episode : episodes_) {
+    if (std::chrono::abs(now - episode.started_at) > kEpisodeLifetime) {
+      episode = {};
+    }
+  }
+  Episode& latest = *std::ranges::max_element(episodes_, {}, &Episode::started_at);
+  if (now < latest.started_at + kEpisodeLength) {
+    latest.peak = std::max(latest.peak, value);
+  } else if (Episode& smallest = *std::ranges::min_element(episodes_, {}, &Episode::peak); value > smallest.peak) {
+    smallest = {value, now};
+  }
+  tail_ = std::max(tail_, std::ranges::min(episodes_, {}, &Episode::peak).peak);
+}
+
+void TailEstimator::apply_decay(Timestamp now) {
+  // The limits exclude a step of the clock.
+  const Duration elapsed = std::clamp(now - std::exchange(decayed_at_, now), Duration{}, kEpisodeLifetime);
+  tail_ = std::chrono::duration_cast<Duration>(tail_ * std::exp2(-elapsed / kTailHalfLife));
+}
+
+}  // namespace wabp

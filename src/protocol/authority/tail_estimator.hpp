@@ -1,0 +1,31 @@
+#pragma once
+
+#include <array>
+
+#include "common/core/time.hpp"
+
+namespace wabp {
+
+/// Estimates the tail of a delay: the largest value that four episodes within one second have all reached. It halves in
+/// each minute. Rarer episodes are failures, which call for a fast handover; see journal/adaptive-leases.md.
+class TailEstimator {
+ public:
+  /// Samples within 50 ms of an episode's first belong to that episode.
+  void add_sample(Duration value, Timestamp now);
+  /// Call it at least once a second.
+  void apply_decay(Timestamp now);
+  Duration get_tail() const { return tail_; }
+
+ private:
+  struct Episode {
+    Duration peak{};
+    Timestamp started_at;
+  };
+
+  /// The largest ones of the last second.
+  std::array<Episode, 4> episodes_{};
+  Duration tail_{};
+  Timestamp decayed_at_;
+};
+
+}  // namespace wabp

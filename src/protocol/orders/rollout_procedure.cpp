@@ -1,0 +1,295 @@
+#include "protocol/orders/rollout_procedure.hpp"
+
+#include <fmt/core.h>
+
+#include "protocol/orders/order_table.hpp"
+#include "protocol/orders/target_location.hpp"
+
+namespace wabp {
+namespace {
+
+/// No zone has this id. Its release changes nothing, but makes a master merge the orders of a write quorum.
+constexpr std::uint32_t kBarrierOwnershipId = UINT32_MAX;
+
+/// Returns nullptr unless the master runs `zone` with its ownership id.
+const ZoneOwnership* find_ownership(const OrderState& master, const ZoneConfig& zone) {
+  const auto match = std::ranges::find(master.zones, zone.id, &ZoneOwnership::zone);
+  return match != master.zones.end() && match->ownership_id == zone.ownership_id.value_or(0) ? &*match : nullptr;
+}
+
+bool runs_zones(const OrderState& master, const std::vector<const ZoneConfig*>& zones) {
+  return std::ranges::all_of(zones, [&](const ZoneConfig* zone) { return find_ownership(master, *zone) != nullptr; });
+}
+
+OperatorOrder make_ownership_order(OrderAction action, ZoneId zone, std::uint32_t ownership_id) {
+  return {.action = action, .scope = OrderScope::zone, .target = to_underlying(zone), .ownership_id = ownership_id};
+}
+
+}  // namespace
+
+const MasterConfig* RolloutProcedure::find_area(Side side, AreaId area) const {
+  const std::vector<MasterConfig>& masters = side == Side::running ? files_.running : files_.planned;
+  const auto match = std::ranges::find(masters, area, [](const MasterConfig& master) { return master.area.id; });
+  return match == masters.end() ? nullptr : &*match;
+}
+
+RolloutProcedure::AreaZones RolloutProcedure::group_zones(Side side) const {
+  AreaZones areas;
+  for (const MovedZone& zone : zones_) {
+    if (side == Side::planned || zone.running) {
+      const ZoneConfig& config = side == Side::planned ? zone.planned : *zone.running;
+      areas[config.area].push_back(&config);
+    }
+  }
+  return areas;
+}
+
+std::map<AreaId, ZoneId> RolloutProcedure::list_source_areas() const {
+  std::map<TerminalId, ZoneId> breakers;
+  std::map<AreaId, ZoneId> areas;
+  for (const MovedZone& zone : zones_) {
+    for (const ZoneTerminal& breaker : zone.planned.breakers) {
+      breakers[breaker.terminal] = zone.planned.id;
+    }
+    if (find_area(Side::running, zone.get_former_area()) != nullptr) {
+      areas[zone.get_former_area()] = zone.planned.id;
+    }
+  }
+  for (const MasterConfig& master : files_.running) {
+    for_each_concerned_breaker({}, master.zones, [&](const ZoneTerminal& breaker) {
+      if (const auto shared = breakers.find(breaker.terminal); shared != breakers.end()) {
+        areas.try_emplace(master.area.id, shared->second);
+      }
+    });
+  }
+  return areas;
+}
+
+const RolloutProcedure::MasterStates& RolloutProcedure::fetch_masters(AreaId area) {
+  const auto [entry, is_new] = masters_.try_emplace(area);
+  if (is_new) {
+    const MasterConfig* planned = find_area(Side::planned, area);
+    for (const NodeId master : (planned != nullptr ? planned : find_area(Side::running, area))->area.masters) {
+      try {
+        entry->second.emplace_back(master, port_.fetch_state(master));
+      } catch (const std::runtime_error& error) {
+        errors_[area] = fmt::format("{}: {}", port_.get_node_name(master), error.what());
+      }
+    }
+  }
+  return entry->second;
+}
+
+OrderBatch RolloutProcedure::make_batch(AreaId area, const std::vector<const ZoneConfig*>& zones) {
+  OrderBatch batch{area, fetch_masters(area)};
+  if (batch.masters.empty()) {
+    throw UnconfirmedError(fmt::format("no master of area {} answers ({})", to_underlying(area), errors_[area]));
+  }
+  std::erase_if(batch.masters, [&](const auto& master) { return !runs_zones(master.second, zones); });
+  if (batch.masters.empty()) {
+    throw UnconfirmedError(fmt::format(R"(no master of area {} runs the files that give it the zone "{}")",
+                                       to_underlying(area), zones.front()->name));
+  }
+  return batch;
+}
+
+std::vector<OrderBatch> RolloutProcedure::make_ownership_batches(Side side, OrderAction action) {
+  std::vector<OrderBatch> batches;
+  for (const auto& [area, zones] : group_zones(side)) {
+    // Any master can release a zone, but only one that runs it knows its substations.
+    const auto runs_all_zones = [&zones = zones](const auto& master) { return runs_zones(master.second, zones); };
+    const bool needs_zones = action == OrderAction::adopt || std::ranges::any_of(fetch_masters(area), runs_all_zones);
+    OrderBatch& batch = batches.emplace_back(make_batch(area, needs_zones ? zones : std::vector<const ZoneConfig*>()));
+    batch.needs_concerned_substations = needs_zones;
+    for (const ZoneConfig* zone : zones) {
+      batch.orders.push_back(make_ownership_order(action, zone->id, zone->ownership_id.value_or(0)));
+    }
+  }
+  return batches;
+}
+
+void RolloutProcedure::save_phase(RolloutPhase phase, bool accepts_orders) {
+  state_.phase = phase;
+  state_.accepts_orders = accepts_orders;
+  options_.save_state(state_);
+}
+
+void RolloutProcedure::merge_settings(AreaId area, const OrderState& master, std::optional<Side> owner_side) {
+  const MasterConfig* owner = owner_side ? find_area(*owner_side, area) : nullptr;
+  const auto runs_zone = [&](const MovedZone& zone) {
+    return std::ranges::count(master.zones, zone.planned.id, &ZoneOwnership::zone) > 0;
+  };
+  for (OperatorOrder order : master.settings) {
+    order.area = area;
+    const auto is_own_copy = [&](const MovedZone& zone) { return zone.planned.ownership_id == order.ownership_id; };
+    if (!concerns_moved_zone(order, zones_) ||
+        (owner_side != Side::running && std::ranges::any_of(zones_, is_own_copy))) {
+      continue;
+    }
+    if ((owner != nullptr && concerns_substation(order, owner->zones, std::nullopt)) ||
+        (order.scope != OrderScope::area && is_inhibiting(order.action)) ||
+        (order.scope == OrderScope::area && std::ranges::any_of(zones_, runs_zone))) {
+      state_.merge_order(order);
+    }
+  }
+}
+
+void RolloutProcedure::merge_answering_areas(std::optional<Side> owner_side) {
+  std::map<AreaId, ZoneId> areas = list_source_areas();
+  for (const MovedZone& zone : zones_) {
+    areas.try_emplace(zone.planned.area);
+  }
+  for (const auto& [area, zone] : areas) {
+    for (const auto& [master, state] : fetch_masters(area)) {
+      merge_settings(area, state, owner_side);
+    }
+  }
+}
+
+void RolloutProcedure::merge_initial_shadow_modes() {
+  for (const MasterConfig& master : files_.running) {
+    if (master.area.starts_in_shadow_mode) {
+      state_.merge_order({.area = master.area.id, .action = OrderAction::shadow_on});
+    }
+  }
+}
+
+std::optional<OperatorOrder> RolloutProcedure::find_inhibition(const OperatorOrder& setting, const MovedZone& zone,
+                                                               Side side) const {
+  if (const OperatorOrder* saved = state_.find_order(setting); saved != nullptr && is_inhibiting(saved->action)) {
+    const OperatorOrder* area_order = state_.find_order({.area = saved->area, .action = saved->action});
+    if (area_order == nullptr || !lifts_zone_shadow_mode(*area_order, *saved)) {
+      return *saved;
+    }
+  }
+  // The zone takes along the order on the area that it leaves. The planned area's older orders never covered it.
+  const AreaId left_area = side == Side::planned ? zone.get_former_area() : zone.planned.area;
+  const OperatorOrder* area_order = state_.find_order({.area = left_area, .action = setting.action});
+  if (setting.scope == OrderScope::zone && zone.get_former_area() != zone.planned.area && area_order != nullptr &&
+      is_inhibiting(area_order->action) && (side == Side::planned || area_order->issued_at >= state_.began_at)) {
+    return narrow_area_order(*area_order, zone.planned.id);
+  }
+  return std::nullopt;
+}
+
+void RolloutProcedure::add_setting_orders(const MovedZone& zone, Side side, OrderBatch& batch) const {
+  const ZoneConfig& config = side == Side::planned ? zone.planned : *zone.running;
+  const std::vector<ZoneConfig>& area_zones = find_area(side, config.area)->zones;
+  std::vector<OperatorOrder> settings{{{}, OrderAction::block, OrderScope::zone, to_underlying(config.id)},
+                                      {{}, OrderAction::shadow_on, OrderScope::zone, to_underlying(config.id)}};
+  for (const ZoneTerminal& breaker : config.breakers) {
+    settings.push_back({{}, OrderAction::block, OrderScope::breaker, to_underlying(breaker.terminal)});
+  }
+  for (OperatorOrder& setting : settings) {
+    const auto is_same_setting = [&](const OperatorOrder& order) { return have_same_setting(order, setting); };
+    const auto is_in_force = [&](const auto& master) {
+      const auto order = std::ranges::find_if(master.second.settings, is_same_setting);
+      return order != master.second.settings.end() && is_inhibiting(order->action);
+    };
+    const std::optional<OperatorOrder> inhibition = find_inhibition(setting, zone, side);
+    if (std::ranges::any_of(batch.orders, is_same_setting) ||
+        (inhibition ? inhibition->location && targets_other_plant(*inhibition, area_zones)
+                    : std::ranges::none_of(batch.masters, is_in_force))) {
+      continue;
+    }
+    setting.action = inhibition ? setting.action : get_reversal(setting.action);
+    setting.reason = inhibition ? quote_order(*inhibition).reason : setting.reason;
+    setting.location = find_target_location(setting, area_zones);
+    setting.ownership_id = config.ownership_id.value_or(0);
+    batch.orders.push_back(setting);
+  }
+}
+
+void RolloutProcedure::arm_zones(Side side, RolloutPhase phase) {
+  std::vector<OrderBatch> adoptions = make_ownership_batches(side, OrderAction::adopt);
+  const auto ignore_state = [](AreaId, const OrderState&) {};
+  if (state_.phase != phase) {
+    // These add the blocks that an area has accepted without confirming them.
+    merge_answering_areas(state_.phase == RolloutPhase::planned ? std::optional(Side::running) : std::nullopt);
+    std::vector<OrderBatch> batches = adoptions;
+    for (OrderBatch& batch : batches) {
+      batch.orders.clear();
+      for (const MovedZone& zone : zones_) {
+        if (side == Side::planned ? zone.planned.area == batch.area
+                                  : zone.running && zone.running->area == batch.area) {
+          add_setting_orders(zone, side, batch);
+        }
+      }
+    }
+    confirm_batches(port_, options_.key, options_.timeout, std::move(batches), ignore_state);
+    save_phase(phase, false);
+  }
+  confirm_batches(port_, options_.key, options_.timeout, std::move(adoptions), ignore_state);
+}
+
+void RolloutProcedure::begin_rollout() {
+  if (state_.phase == RolloutPhase::released) {
+    return;
+  }
+  if (state_.phase != RolloutPhase::planned) {
+    throw UnconfirmedError(
+        fmt::format("`wabp rollout {}` was interrupted", state_.phase == RolloutPhase::adopting ? "commit" : "abort"));
+  }
+  std::vector<OrderBatch> batches = make_ownership_batches(Side::running, OrderAction::release);
+  const bool stops_all_trips = std::ranges::all_of(batches, &OrderBatch::needs_concerned_substations);
+  for (const auto& [area, zone] : list_source_areas()) {
+    if (std::ranges::count(batches, area, &OrderBatch::area) == 0) {
+      OrderBatch& barrier = batches.emplace_back(make_batch(area, {}));
+      barrier.orders = {make_ownership_order(OrderAction::release, zone, kBarrierOwnershipId)};
+      barrier.needs_concerned_substations = false;
+    }
+  }
+  state_.began_at = port_.read_time();
+  save_phase(RolloutPhase::planned, false);
+  merge_initial_shadow_modes();
+  confirm_batches(port_, options_.key, options_.timeout, std::move(batches),
+                  [&](AreaId area, const OrderState& master) { merge_settings(area, master, Side::running); });
+  save_phase(RolloutPhase::released, stops_all_trips);
+}
+
+void RolloutProcedure::commit_rollout() {
+  if (state_.phase == RolloutPhase::restoring) {
+    throw UnconfirmedError("`wabp rollout abort` was interrupted");
+  }
+  if (state_.phase == RolloutPhase::planned && options_.skips_release) {
+    merge_initial_shadow_modes();
+  } else if (state_.phase == RolloutPhase::planned) {
+    // Releases no zone unless its new area can adopt it.
+    make_ownership_batches(Side::planned, OrderAction::adopt);
+    begin_rollout();
+  }
+  arm_zones(Side::planned, RolloutPhase::adopting);
+}
+
+void RolloutProcedure::abort_rollout() {
+  // A copy of the directory may have committed the zones.
+  const auto is_adopted = [&](const MovedZone& zone) {
+    return std::ranges::any_of(fetch_masters(zone.planned.area), [&](const auto& master) {
+      const ZoneOwnership* ownership = find_ownership(master.second, zone.planned);
+      return ownership != nullptr && ownership->inhibition.value_or(Alarm::shadow_mode) == Alarm::shadow_mode;
+    });
+  };
+  if (state_.began_at == Timestamp{}) {
+    state_.began_at = port_.read_time();
+  }
+  if (state_.phase == RolloutPhase::adopting || std::ranges::any_of(zones_, is_adopted)) {
+    std::vector<OrderBatch> batches = make_ownership_batches(Side::planned, OrderAction::revoke);
+    for (OrderBatch& batch : batches) {
+      // A substation that has the running files again serves the zone for its former area only.
+      batch.needs_concerned_substations = false;
+    }
+    if (state_.phase == RolloutPhase::planned) {
+      merge_answering_areas(Side::running);
+    }
+    confirm_batches(port_, options_.key, options_.timeout, std::move(batches),
+                    [&](AreaId area, const OrderState& master) { merge_settings(area, master, Side::planned); });
+    save_phase(RolloutPhase::released, false);
+  }
+  if (state_.phase == RolloutPhase::planned) {
+    // The zones may not be released, so a copy of a block could replace an unblock that is confirmed meanwhile.
+    save_phase(RolloutPhase::restoring, false);
+  }
+  arm_zones(Side::running, RolloutPhase::restoring);
+}
+
+}  // namespace wabp

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <map>
+
+#include "protocol/orders/order_confirmation.hpp"
+#include "protocol/orders/rollout_state.hpp"
+
+namespace wabp {
+
+struct RolloutOptions {
+  OperatorKey key;
+  Duration timeout = kDefaultOrderTimeout;
+  /// A commit neither releases the zones nor needs their former areas.
+  bool skips_release = false;
+  /// Stores the state durably.
+  std::function<void(const RolloutState&)> save_state = [](const RolloutState&) {};
+};
+
+/// One run of `wabp rollout begin`, `commit` or `abort`. docs/rolling-changes.md states the steps, and
+/// spec/rollout.pml models them. Each throws UnconfirmedError, and may be interrupted at any point. No other code may
+/// change the saved state meanwhile.
+class RolloutProcedure {
+ public:
+  /// `port` and `files` must outlive the procedure.
+  RolloutProcedure(OrderPort& port, const RolloutFiles& files, std::vector<MovedZone> zones, RolloutState state,
+                   RolloutOptions options)
+      : port_(port), files_(files), zones_(std::move(zones)), state_(std::move(state)), options_(std::move(options)) {}
+
+  void begin_rollout();
+  /// After these two, the caller discards the state.
+  void commit_rollout();
+  void abort_rollout();
+
+ private:
+  enum class Side : std::uint8_t { running, planned };
+  using AreaZones = std::map<AreaId, std::vector<const ZoneConfig*>>;
+  using MasterStates = std::vector<std::pair<NodeId, OrderState>>;
+
+  const MasterConfig* find_area(Side side, AreaId area) const;
+  AreaZones group_zones(Side side) const;
+  /// Returns the areas of the running files that may hold an order on a moved zone, each with one such zone.
+  std::map<AreaId, ZoneId> list_source_areas() const;
+  /// Returns the masters of `area` that answered the first call.
+  const MasterStates& fetch_masters(AreaId area);
+  /// Returns an empty batch for the masters of `area` that run `zones`. Throws if there is none.
+  OrderBatch make_batch(AreaId area, const std::vector<const ZoneConfig*>& zones);
+  std::vector<OrderBatch> make_ownership_batches(Side side, OrderAction action);
+
+  void save_phase(RolloutPhase phase, bool accepts_orders);
+  /// Merges the settings of `area` into the state. Its reversals count only for plant that it has on `owner_side`.
+  void merge_settings(AreaId area, const OrderState& master, std::optional<Side> owner_side);
+  void merge_answering_areas(std::optional<Side> owner_side);
+  void merge_initial_shadow_modes();
+  /// Returns the order that inhibits `setting`, whose target belongs to `zone`, on `side`.
+  std::optional<OperatorOrder> find_inhibition(const OperatorOrder& setting, const MovedZone& zone, Side side) const;
+  void add_setting_orders(const MovedZone& zone, Side side, OrderBatch& batch) const;
+  /// Confirms the saved blocks on `side` unless `phase` has begun, and then the adoption.
+  void arm_zones(Side side, RolloutPhase phase);
+
+  OrderPort& port_;
+  const RolloutFiles& files_;
+  std::vector<MovedZone> zones_;
+  RolloutState state_;
+  RolloutOptions options_;
+  std::map<AreaId, MasterStates> masters_;
+  /// Why the last master of each area did not answer.
+  std::map<AreaId, std::string> errors_;
+};
+
+}  // namespace wabp

@@ -1,0 +1,106 @@
+#include "protocol/orders/rollout_state.hpp"
+
+#include <fmt/core.h>
+#include <map>
+
+#include "protocol/orders/order_table.hpp"
+
+namespace wabp {
+namespace {
+
+void prepend_reason(std::string text, OperatorOrder& order) {
+  text.append(order.reason.begin(), order.reason.end());
+  std::size_t size = std::min<std::size_t>(text.size(), order.reason.capacity());
+  // Does not split a UTF-8 sequence.
+  while (size < text.size() && size > 0 && (static_cast<unsigned char>(text[size]) & 0xC0U) == 0x80U) {
+    --size;
+  }
+  order.reason.assign(text.data(), text.data() + size);
+}
+
+}  // namespace
+
+AreaId MovedZone::get_former_area() const {
+  if (running) {
+    return running->area;
+  }
+  return planned.former_areas && !planned.former_areas->empty() ? planned.former_areas->back().area : planned.area;
+}
+
+std::vector<MovedZone> RolloutFiles::list_moved_zones() const {
+  std::map<ZoneId, const ZoneConfig*> running_zones;
+  for (const MasterConfig& master : running) {
+    for (const ZoneConfig& zone : master.zones) {
+      running_zones[zone.id] = &zone;
+    }
+  }
+  std::vector<MovedZone> zones;
+  for (const MasterConfig& master : planned) {
+    for (const ZoneConfig& zone : master.zones) {
+      const ZoneConfig* previous = running_zones[zone.id];
+      if (zone.ownership_id && (previous == nullptr || previous->ownership_id != zone.ownership_id)) {
+        zones.push_back({zone, previous != nullptr ? std::optional(*previous) : std::nullopt});
+      }
+    }
+  }
+  return zones;
+}
+
+const OperatorOrder* RolloutState::find_order(const OperatorOrder& order) const {
+  const auto match = std::ranges::find_if(orders, [&](const OperatorOrder& saved) {
+    return have_same_setting(saved, order) && (order.scope != OrderScope::area || saved.area == order.area);
+  });
+  return match == orders.end() ? nullptr : &*match;
+}
+
+void RolloutState::merge_order(const OperatorOrder& order) {
+  const OperatorOrder* saved = find_order(order);
+  if (saved == nullptr) {
+    orders.push_back(order);
+  } else if (std::pair(order.issued_at, is_inhibiting(order.action)) >
+             std::pair(saved->issued_at, is_inhibiting(saved->action))) {
+    orders[saved - orders.data()] = order;
+  }
+}
+
+bool RolloutState::add_operator_order(OperatorOrder order, const std::vector<MovedZone>& zones) {
+  if (!accepts_orders || !concerns_moved_zone(order, zones)) {
+    return false;
+  }
+  const OperatorOrder* saved = find_order(order);
+  order.issued_at = std::max(order.issued_at, saved != nullptr ? saved->issued_at + 1ms : began_at);
+  merge_order(order);
+  return true;
+}
+
+bool concerns_moved_zone(const OperatorOrder& order, const std::vector<MovedZone>& zones) {
+  return std::ranges::any_of(zones, [&](const MovedZone& zone) {
+    if (order.scope == OrderScope::area) {
+      return order.area == zone.planned.area || order.area == zone.get_former_area();
+    }
+    return covers_zone(order, zone.planned) || (zone.running && covers_zone(order, *zone.running));
+  });
+}
+
+OperatorOrder narrow_area_order(const OperatorOrder& order, ZoneId zone) {
+  OperatorOrder narrowed{.action = order.action,
+                         .scope = OrderScope::zone,
+                         .target = to_underlying(zone),
+                         .operator_name = order.operator_name,
+                         .reason = order.reason};
+  prepend_reason(fmt::format("{} of area {}{}", get_name(order.action), to_underlying(order.area),
+                             order.reason.empty() ? "" : ": "),
+                 narrowed);
+  return narrowed;
+}
+
+OperatorOrder quote_order(OperatorOrder order) {
+  const std::string name(order.operator_name.begin(), order.operator_name.end());
+  // An earlier rollout's copy names its origin already.
+  if (order.ownership_id == 0 && !name.empty()) {
+    prepend_reason(fmt::format("from {}{}", name, order.reason.empty() ? "" : ": "), order);
+  }
+  return order;
+}
+
+}  // namespace wabp

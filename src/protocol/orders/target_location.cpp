@@ -1,0 +1,72 @@
+#include "protocol/orders/target_location.hpp"
+
+#include <algorithm>
+
+namespace wabp {
+namespace {
+
+std::optional<TargetLocation> find_breaker_location(TerminalId breaker, const std::vector<ZoneConfig>& zones) {
+  std::optional<TargetLocation> location;
+  for (const ZoneConfig& zone : zones) {
+    if (const auto match = std::ranges::find(zone.breakers, breaker, &ZoneTerminal::terminal);
+        match != zone.breakers.end()) {
+      location = {.substation = match->substation};
+      if (is_branch_kind(zone.kind)) {
+        location->branch_substations = get_substations(zone.terminals);
+        break;
+      }
+    }
+  }
+  const auto failure_zone = std::ranges::find_if(zones, [&](const ZoneConfig& zone) {
+    return zone.kind == ZoneKind::breaker_failure && !zone.terminals.empty() && zone.terminals[0].terminal == breaker;
+  });
+  if (location && failure_zone != zones.end()) {
+    location->plant_tag = failure_zone->plant_tag.value_or(0);
+  }
+  return location;
+}
+
+}  // namespace
+
+std::optional<TargetLocation> find_target_location(const OperatorOrder& order, const std::vector<ZoneConfig>& zones) {
+  if (order.scope == OrderScope::breaker) {
+    return find_breaker_location(TerminalId{order.target}, zones);
+  }
+  const auto zone = std::ranges::find(zones, ZoneId{order.target}, &ZoneConfig::id);
+  if (order.scope != OrderScope::zone || zone == zones.end() || zone->terminals.empty()) {
+    return std::nullopt;
+  }
+  TargetLocation location{.zone_kind = to_underlying(zone->kind), .plant_tag = zone->plant_tag.value_or(0)};
+  if (is_branch_kind(zone->kind)) {
+    location.branch_substations = get_substations(zone->terminals);
+    return location;
+  }
+  location.substation = zone->terminals.front().substation;
+  if (zone->kind == ZoneKind::breaker_failure) {
+    location.branch_substations =
+        find_breaker_location(zone->terminals.front().terminal, zones).value_or(TargetLocation{}).branch_substations;
+  }
+  return location;
+}
+
+bool targets_other_plant(const OperatorOrder& order, const std::vector<ZoneConfig>& zones) {
+  const std::optional<TargetLocation> actual = find_target_location(order, zones);
+  if (!actual || sets_ownership(order.action)) {
+    return false;
+  }
+  const bool has_tag = actual->plant_tag.value_or(0) != 0;
+  if (!order.location) {
+    return has_tag;  // The releases that signed no location cannot read the files of tagged plant.
+  }
+  const TargetLocation& expected = *order.location;
+  if (has_tag && expected.plant_tag && expected.plant_tag != actual->plant_tag) {
+    return true;
+  }
+  // One side may know none of the ends, and a configuration that is edited by hand may add a tap.
+  const bool is_same_branch =
+      std::ranges::includes(as_span(actual->branch_substations), as_span(expected.branch_substations)) ||
+      std::ranges::includes(as_span(expected.branch_substations), as_span(actual->branch_substations));
+  return actual->zone_kind != expected.zone_kind || actual->substation != expected.substation || !is_same_branch;
+}
+
+}  // namespace wabp

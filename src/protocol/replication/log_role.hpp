@@ -1,0 +1,60 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "common/core/config.hpp"
+#include "protocol/replication/log_catalog.hpp"
+
+namespace wabp {
+
+inline constexpr double kDefaultReplicationMbitS = 96;
+
+/// Parameters of the transfer of one node's log to one master.
+struct TransferLimits {
+  /// A batch ends once the records that it covers have this many bytes.
+  std::size_t batch_size = 0;
+  Duration max_retry_interval{};
+};
+
+struct LogSource {
+  NodeId node{};
+  TransferLimits limits;
+};
+
+struct LogSubscriber {
+  NodeId node{};
+  TransferLimits limits;
+  /// Selects the entries that the subscriber receives.
+  std::function<bool(const LogEntry&)> is_selected;
+  /// If set, selects further entries among those that the log held when it was opened.
+  std::function<bool(const LogEntry&)> is_selected_if_earlier;
+};
+
+/// Whose logs a node merges, and who merges its log.
+struct LogRole {
+  /// The log's own node. Set in a master only.
+  std::optional<NodeId> master;
+  /// Set in a master only.
+  std::optional<NodeId> peer_master;
+  std::vector<AreaId> areas;
+  std::vector<LogSource> sources;
+  std::vector<LogSubscriber> subscribers;
+  /// In a master, the area's own substations and its witnesses; see AuditRecovery.
+  std::vector<NodeId> substations;
+  std::vector<NodeId> witnesses;
+  /// In a master, the substations that each zone's decisions command.
+  std::map<ZoneId, SubstationSet> zone_targets;
+  /// Bytes of entries that can wait for a stalled or full disk.
+  std::size_t entry_queue_capacity = 0;
+  std::size_t message_queue_capacity = 0;
+  double replication_mbit_s = kDefaultReplicationMbitS;
+  LogCatalog catalog;
+};
+
+LogRole make_log_role(const MasterConfig& config, LogCatalog catalog = {});
+LogRole make_log_role(const SubstationConfig& config, LogCatalog catalog = {});
+
+}  // namespace wabp

@@ -1,0 +1,87 @@
+#include <map>
+#include <utility>
+
+#include "protocol/authority/serial.hpp"
+#include "testbed/checker/promise_checks.hpp"
+
+namespace wabp {
+namespace {
+
+/// Returns the largest EpochLead that the area's masters can have needed by `time`: each backward step of a master's
+/// clock, and each drift, rounded up by a second.
+Duration bound_epoch_lead(const RunAnalysis& analysis, const AreaConfig& area, Timestamp time) {
+  Duration largest_lead{};
+  for (const NodeId master : area.masters) {
+    Duration lead{};
+    for (const InjectedEvent& event : analysis.record.events) {
+      if (event.at <= time && (event.clock_offset < Duration{} || event.drift_ppm != 0) &&
+          std::ranges::count(event.targets, master) > 0) {
+        lead += 1s - event.clock_offset;
+      }
+    }
+    largest_lead = std::max(largest_lead, lead);
+  }
+  return largest_lead;
+}
+
+void check_claimed_epochs(const RunAnalysis& analysis, Report& report) {
+  std::multimap<Timestamp, const AuthorityClaim*> claims;
+  for (const AuthorityClaim& claim : analysis.record.traffic.claims) {
+    claims.emplace(analysis.get_timeline(claim.master).to_true_time(claim.from, claim.first_sent_at), &claim);
+  }
+  std::map<AreaId, const AuthorityClaim*> previous_claims;
+  for (const auto& entry : claims) {
+    const AuthorityClaim& claim = *entry.second;
+    const AuthorityClaim* previous = std::exchange(previous_claims[claim.area], &claim);
+    const auto report_violation = [&](std::string_view defect) {
+      report.violations.push_back(
+          {Promise::p5, fmt::format("{} claimed epoch {} at {}, {}", analysis.get_node_name(claim.master),
+                                    to_underlying(claim.epoch), analysis.format_time(claim.from), defect)});
+    };
+    // check_authority() judges claims that overlap.
+    if (previous != nullptr && claim.epoch < previous->epoch && entry.first > previous->last_sent_at) {
+      report_violation(fmt::format("after the higher epoch {}", to_underlying(previous->epoch)));
+    } else if (const AreaConfig& area = analysis.get_area(claim.area);
+               is_from_future(claim.epoch, area, claim.from + bound_epoch_lead(analysis, area, claim.first_sent_at))) {
+      report_violation("which is ahead of its clock");
+    }
+  }
+}
+
+/// A command is stale only under an epoch that started after its own. Quorums intersect, so the times in their grants
+/// are ordered whatever the clocks' errors.
+void check_stale_rejections(const RunAnalysis& analysis, Report& report) {
+  for (const auto& [window, history] : analysis.windows) {
+    for (const CommandResult& rejection : history.rejections) {
+      if (rejection.result.verdict != Verdict::stale_epoch || !rejection.logged) {
+        continue;
+      }
+      const AreaConfig& area = analysis.get_area(window.zone);
+      const auto own = analysis.leader_terms.find({area.id, rejection.result.epoch});
+      const auto higher = analysis.leader_terms.find({area.id, rejection.logged->current_epoch});
+      // The higher epoch may have been granted at any time since the rejected one.
+      const auto may_lack_grants = [&] {
+        return analysis.find_unobserved_grant_times(area, get_epoch_master(area, rejection.logged->current_epoch))
+            .intersects({own->second.started_at, rejection.true_time});
+      };
+      if (own != analysis.leader_terms.end() && !may_lack_grants() &&
+          (higher == analysis.leader_terms.end() ||
+           higher->second.granted.get_spans().back().until <= own->second.granted.get_spans().front().from)) {
+        report.violations.push_back(
+            {Promise::p4,
+             fmt::format("{} rejected epoch {} for {} as stale, although its epoch {} did not start later",
+                         analysis.get_node_name(rejection.result.substation), to_underlying(rejection.result.epoch),
+                         analysis.format_window(window), to_underlying(rejection.logged->current_epoch))});
+      }
+    }
+  }
+}
+
+}  // namespace
+
+void check_epochs(const RunAnalysis& analysis, Report& report) {
+  check_claimed_epochs(analysis, report);
+  check_stale_rejections(analysis, report);
+}
+
+}  // namespace wabp

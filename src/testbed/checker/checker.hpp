@@ -1,0 +1,31 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+
+#include "testbed/checker/report.hpp"
+#include "testbed/record/run_record.hpp"
+
+namespace wabp {
+
+struct CheckOptions {
+  /// A late or refused fault violates P4 if the injected network and failures allowed it on time.
+  bool is_strict = false;
+};
+
+/// Judges P1 to P7 in memory; see docs/promises.md. Throws InputError if `record` has no description.
+Report check_run(const RunRecord& record, const CheckOptions& options = {});
+
+/// Returns 1 for a violation, otherwise 3 for an invalid run, otherwise 0.
+int get_exit_status(const Report& report);
+
+/// Returns each fault's outcome and latency and the verdict on each promise, for a terminal.
+std::string format_summary(const RunRecord& record, const Report& report);
+
+/// Writes report.json and report.html into `run_directory`.
+void write_reports(const std::filesystem::path& run_directory, const RunRecord& record, const Report& report);
+
+/// Judges `record`, writes the reports, prints the summary on standard output and returns the exit status.
+int check_and_report(const std::filesystem::path& run_directory, const RunRecord& record, const CheckOptions& options);
+
+}  // namespace wabp

@@ -1,0 +1,134 @@
+#include "testbed/checker/refusal_index.hpp"
+
+#include <algorithm>
+
+#include "common/core/equipment_ports.hpp"
+#include "testbed/checker/coverage_index.hpp"
+#include "testbed/checker/feasibility.hpp"
+
+namespace wabp {
+namespace {
+
+/// Returns whether both masters and each substation of the zone failed before they had to report `demand`.
+bool have_all_reporters_failed(const RunAnalysis& analysis, const Demand& demand) {
+  const AreaConfig& area = analysis.get_area(demand.zone);
+  const Timestamp due_at = demand.span.from + kMaxRefusalDelay;
+  const auto has_failed_since = [&](NodeId node, Timestamp from) {
+    const NodeTimeline& timeline = analysis.get_timeline(node);
+    return timeline.is_down({from, due_at}) || timeline.is_disrupted({due_at, due_at}) ||
+           timeline.is_disk_impaired({due_at, due_at}) ||
+           timeline.get_clock_error(demand.span) > area.timing.window_length;
+  };
+  const auto has_failed = [&](NodeId node) { return has_failed_since(node, demand.span.from - kRecoveryTime); };
+  // A master that receives no frame of a fault knows as little as one that is down.
+  const auto has_master_failed = [&](NodeId master) {
+    return has_failed(master) || are_all_observers(analysis, demand, [&](NodeId substation) {
+             return analysis.is_cut_throughout(substation, master, demand.span);
+           });
+  };
+  // A substation that runs from the inception on owes its own refusal when a master is merely cut off.
+  const Timestamp from =
+      demand.span.from - (std::ranges::all_of(area.masters, has_failed) ? kRecoveryTime : Duration{});
+  const auto has_substation_failed = [&](const ZoneTerminal& member) {
+    return has_failed_since(member.substation, from);
+  };
+  // A terminal behind an open breaker measures no fault current.
+  const auto cannot_report = [&](const ZoneTerminal& member) {
+    return has_substation_failed(member) || is_open_throughout(analysis.record.grid, member.terminal, demand.span);
+  };
+  const auto& terminals = analysis.get_zone(demand.zone).terminals;
+  return std::ranges::all_of(area.masters, has_master_failed) &&
+         std::ranges::any_of(terminals, has_substation_failed) && std::ranges::all_of(terminals, cannot_report);
+}
+
+/// Returns whether the reporter may have dated `entry` in true time: a substation removes a large step of its clock.
+bool may_be_corrected(const RunAnalysis& analysis, const RefusalEntry& entry) {
+  const Duration offset = analysis.get_timeline(entry.reporter).get_clock_offset(entry.refusal.window.start);
+  return !analysis.is_any_master(entry.reporter) && std::chrono::abs(offset) >= kMaxTickRegression;
+}
+
+bool is_omitted(const RefusalEntry& entry, const CoverageIndex& coverage,
+                const std::function<bool(const RefusalEntry&)>& is_selected) {
+  return coverage.is_superseded(entry) || (is_selected && !is_selected(entry));
+}
+
+}  // namespace
+
+bool is_unreportable(const RunAnalysis& analysis, const Demand& demand) {
+  return have_all_reporters_failed(analysis, demand) || is_unmeasured(analysis, demand);
+}
+
+RefusalIndex::RefusalIndex(const RunAnalysis& analysis, const std::function<bool(const RefusalEntry&)>& is_selected)
+    : analysis_(analysis) {
+  const CoverageIndex coverage(analysis, collect_final_master_logs(analysis));
+  for (const auto& [window, history] : analysis.windows) {
+    const SubstationSet zone_substations = get_substations(analysis.get_zone(window.zone).terminals);
+    for (const RefusalEntry& refusal : history.refusals) {
+      if (is_omitted(refusal, coverage, is_selected)) {
+        continue;
+      }
+      // The window's start is a reading of the clock of one of the zone's substations.
+      std::vector<Timestamp> starts;
+      for (const NodeId substation : zone_substations) {
+        starts.push_back(analysis.get_timeline(substation).to_true_time(window.start));
+        starts.push_back(analysis.get_timeline(substation).to_latest_true_time(window.start));
+      }
+      if (may_be_corrected(analysis, refusal)) {
+        starts.push_back(window.start);
+      }
+      starts.erase(std::unique(starts.begin(), starts.end()), starts.end());
+      // A substation's own refusal names nobody, so it involves every substation of its zone.
+      const bool is_by_master = is_master(analysis.get_area(window.zone), refusal.reporter);
+      for (const Timestamp start : starts) {
+        zone_refusals_[window.zone].emplace(start, &refusal);
+        for (const NodeId substation : is_by_master ? refusal.refusal.substations : zone_substations) {
+          substation_refusals_[substation].emplace(start, &refusal);
+        }
+      }
+    }
+  }
+}
+
+const RefusalEntry* RefusalIndex::select_refusal(const Refusals& refusals, const Demand& demand) const {
+  const AreaConfig& area = analysis_.get_area(demand.zone);
+  const auto is_report = [&](const RefusalEntry& entry) {
+    const Timestamp final_at = std::max(analysis_.get_timeline(entry.reporter).to_latest_true_time(entry.time),
+                                        may_be_corrected(analysis_, entry) ? entry.time : Timestamp{});
+    return final_at >= demand.span.from && (!entry.is_interval() || is_unreportable(analysis_, demand));
+  };
+  const auto is_clearance = [&](const Refusals::value_type& entry) {
+    return entry.second->refusal.reason == RefusalReason::cleared_by_main &&
+           entry.first >= demand.span.from - kCheckpointInterval;
+  };
+  // The cause is in a refusal of the fault's beginning. Later windows, and nodes that started during the fault, see
+  // only its remaining currents.
+  const auto rank_refusal = [&](const Refusals::value_type& entry) {
+    return std::tuple(is_report(*entry.second), is_clearance(entry), can_become_final(entry.second->refusal.reason),
+                      !analysis_.get_timeline(entry.second->reporter).is_down({demand.span.from, demand.span.from}),
+                      entry.first < demand.span.from + area.timing.window_length,
+                      entry.first >= to_tick(demand.span.from), !entry.second->refusal.substations.empty(),
+                      is_master(area, entry.second->reporter));
+  };
+  const auto end = refusals.upper_bound(demand.span.until + kFilterMemory);
+  const auto best =
+      std::max_element(refusals.upper_bound(demand.span.from - area.timing.window_length), end,
+                       [&](const auto& left, const auto& right) { return rank_refusal(left) < rank_refusal(right); });
+  return best != end && is_report(*best->second) ? best->second : nullptr;
+}
+
+const RefusalEntry* RefusalIndex::find_refusal(const Demand& demand,
+                                               const std::vector<NodeId>& silent_substations) const {
+  const auto find_by_key = [&](const auto& index, auto key) {
+    const auto refusals = index.find(key);
+    return refusals == index.end() ? nullptr : select_refusal(refusals->second, demand);
+  };
+  const RefusalEntry* refusal = find_by_key(zone_refusals_, demand.zone);
+  for (const NodeId substation : silent_substations) {
+    if (refusal == nullptr) {
+      refusal = find_by_key(substation_refusals_, substation);
+    }
+  }
+  return refusal;
+}
+
+}  // namespace wabp

@@ -1,0 +1,199 @@
+#include <gtest/gtest.h>
+#include <set>
+
+#include "common/wire/frame_decoder.hpp"
+#include "node/area_harness/area_harness.hpp"
+
+namespace wabp {
+namespace {
+
+/// Calls `visit(tick, record)` for each record in the frames of `datagram`.
+template <class Visitor>
+void for_each_record(ByteSpan datagram, Visitor visit) {
+  static FrameDecoder decoder;
+  Message message;
+  for (MessageReader reader(datagram); reader.read_message(message) && std::holds_alternative<Frame>(message);) {
+    EXPECT_TRUE(decoder.decode_frame(std::get<Frame>(message), [&](Tick tick, std::span<const TaggedRecord> records) {
+      std::ranges::for_each(records, [&](const TaggedRecord& tagged) { visit(tick, tagged.record); });
+    }));
+  }
+}
+
+/// Returns the holder's decision when it loses the first `loss_count` copies of each picked-up frame.
+DecisionEntry decide_with_loss(int loss_count) {
+  AreaHarness harness("[[event]]\nat_ms = 400\naction = 'fault'\ntype = 'abc'\n");
+  const NodeId holder = harness.get_holder();
+  std::map<std::pair<NodeId, Timestamp>, int> copy_counts;
+  harness.alter_datagram = [&](std::vector<std::uint8_t>& datagram) {
+    bool is_picked_up = false;
+    for_each_record(datagram, [&](Tick, const TerminalRecord& record) { is_picked_up |= record.is_picked_up(); });
+    const DatagramHeader header = decode_header(datagram).value();
+    if (is_picked_up && header.receiver == holder && copy_counts[{header.sender, header.sent_at}]++ < loss_count) {
+      datagram.clear();
+    }
+  };
+  harness.run_for(500ms);
+  return harness.read_entries<DecisionEntry>(holder).at(0);
+}
+
+TEST(FrameUrgency, LossOfOneCopyOfEachFaultFrameDoesNotDelayTheDecision) {
+  EXPECT_EQ(decide_with_loss(1).evidence_at, decide_with_loss(0).evidence_at);
+  EXPECT_GT(decide_with_loss(2).evidence_at, decide_with_loss(0).evidence_at);
+}
+
+TEST(FrameUrgency, IntermittentPickupLosesNoTickThatIdleSubstationsSend) {
+  AreaHarness harness("");
+  const NodeId substation = harness.area.substations.back();
+  std::map<NodeId, std::set<Tick>> sent_ticks;
+  harness.alter_datagram = [&](const std::vector<std::uint8_t>& datagram) {
+    const NodeId sender = decode_header(datagram).value().sender;
+    for_each_record(datagram, [&](Tick tick, const TerminalRecord&) { sent_ticks[sender].insert(tick); });
+  };
+  // The ripple of the phasors at 48.5 Hz.
+  harness.get_host(substation).alter_measurement = [start = harness.now](Measurement& measurement) {
+    measurement.buses.front().voltage[0] *= 1 + 0.015 * std::sin(0.61 * to_milliseconds(measurement.tick - start));
+  };
+  harness.run_for(1s);
+  const std::set<Tick> idle_ticks = sent_ticks[harness.area.substations.front()];
+  harness.run_for(20ms);
+  ASSERT_NEAR(idle_ticks.size(), 60, 1);
+  ASSERT_GT(sent_ticks[substation].size(), 100);
+  EXPECT_TRUE(std::ranges::includes(sent_ticks[substation], idle_ticks));
+}
+
+TEST(FrameUrgency, OpenEndOfAnEnergizedLineSendsEachTickAtOnce) {
+  AreaHarness harness(
+      "[[event]]\nat_ms = 100\naction = 'open_end'\ntarget = 'terminal:stub'\nduration_ms = 900\n"
+      "[[event]]\nat_ms = 400\naction = 'fault'\nelement = 'transformer'\n"
+      "[[event]]\nat_ms = 900\naction = 'fault'\nname = 'stub'\n");
+  harness.run_for(560ms);
+  std::set<TerminalId> open_ends;
+  std::map<TerminalId, Duration> max_ages;
+  harness.alter_datagram = [&](const std::vector<std::uint8_t>& datagram) {
+    const Timestamp sent_at = decode_header(datagram).value().sent_at;
+    for_each_record(datagram, [&](Tick tick, const TerminalRecord& record) {
+      max_ages[record.terminal] = std::max(max_ages[record.terminal], sent_at - tick);
+    });
+    Message message;
+    if (MessageReader(datagram).read_message(message) && std::holds_alternative<MasterHeartbeat>(message)) {
+      const OpenEndList& ends = std::get<MasterHeartbeat>(message).open_ends;
+      open_ends.insert(ends.begin(), ends.end());
+    }
+  };
+  harness.run_for(55ms);
+  ASSERT_EQ(open_ends.size(), 1);
+  for (const auto& [terminal, max_age] : max_ages) {
+    EXPECT_EQ(max_age < 2ms, open_ends.contains(terminal)) << "terminal " << to_underlying(terminal);
+  }
+}
+
+/// Gives the substation's first bus so many idle feeders that a period takes several datagrams.
+void add_idle_feeders(AreaHarness::Host& host) {
+  SubstationConfig& config = host.substation_config;
+  ZoneConfig& zone = *std::ranges::find(config.zones, ZoneKind::bus, &ZoneConfig::kind);
+  const BusId bus = std::ranges::find(config.terminals, zone.terminals.front().terminal, &TerminalConfig::id)->bus;
+  for (std::uint32_t id = 10'000; zone.terminals.size() < kMaxZoneTerminals; ++id) {
+    config.terminals.push_back({.id = TerminalId{id}, .kind = TerminalKind::feeder, .bus = bus});
+    zone.terminals.push_back({TerminalId{id}, config.id});
+  }
+  host.alter_measurement = [&config](Measurement& measurement) {
+    TerminalMeasurement idle{{.is_valid = true}};
+    if (measurement.terminals.front().second_core) {
+      idle.second_core = {.is_valid = true};
+    }
+    measurement.terminals.resize(config.terminals.size(), idle);
+  };
+}
+
+TEST(FrameUrgency, StreamSendsEveryTickOfEveryTerminalAndRepeatsOnlyLineEnds) {
+  AreaHarness harness("[[event]]\nat_ms = 900\naction = 'fault'\ntype = 'abc'\nresistance_ohm = 0\n");
+  for (const NodeId substation : harness.area.substations) {
+    harness.kill_node(substation);
+    add_idle_feeders(harness.get_host(substation));
+    harness.start_node(substation);
+  }
+  std::map<std::pair<NodeId, TerminalId>, std::map<Tick, int>> copy_counts;
+  harness.alter_datagram = [&](const std::vector<std::uint8_t>& datagram) {
+    if (const DatagramHeader header = decode_header(datagram).value(); header.receiver == harness.area.masters[0]) {
+      for_each_record(datagram, [&](Tick tick, const TerminalRecord& record) {
+        ++copy_counts[{header.sender, record.terminal}][tick];
+      });
+    }
+  };
+  const Tick start = to_tick(harness.now);
+  harness.run_for(1100ms);
+  std::size_t repeated_count = 0;
+  for (const auto& [source, counts] : copy_counts) {
+    EXPECT_EQ(std::distance(counts.lower_bound(start + 1000ms), counts.lower_bound(start + 1050ms)), 50);
+    const bool is_repeated = std::ranges::any_of(counts, [](const auto& entry) { return entry.second == 2; });
+    EXPECT_FALSE(is_repeated && source.second >= TerminalId{10'000});
+    repeated_count += is_repeated ? 1 : 0;
+  }
+  EXPECT_GE(repeated_count, 2);
+}
+
+/// Returns the urgency of each tick while the voltages of a substation with one bus move by `step` for a cycle.
+std::vector<Urgency> detect_ramp_urgencies(Phasor step) {
+  SubstationConfig config;
+  config.buses.resize(1);
+  UrgencyDetector detector(config);
+  Measurement measurement{.buses = {{.voltage = {1.0, 1.0, 1.0}}}};
+  for (int index = 0; index < 10; ++index) {
+    detector.detect_urgency(measurement, {});
+  }
+  std::vector<Urgency> urgencies;
+  for (int index = 0; index < 17; ++index) {
+    measurement.buses[0].voltage[0] += step;
+    urgencies.push_back(detector.detect_urgency(measurement, {}));
+  }
+  return urgencies;
+}
+
+/// Returns for how many ticks a line end of reactance 0.1 pu faces a fault that moves its voltage and current by a step
+/// in each tick.
+int count_facing_ticks(double voltage_step_pu, double reactive_current_step_pu) {
+  SubstationConfig config;
+  config.buses.resize(1);
+  config.terminals.push_back({.kind = TerminalKind::line});
+  config.terminals[0].impedance = {.reactance_pu = 0.1, .zero_sequence_reactance_pu = 0.1};
+  UrgencyDetector detector(config);
+  Measurement measurement{.buses = {{.voltage = {1.0, 1.0, 1.0}}}};
+  measurement.terminals.resize(1);
+  int count = 0;
+  for (int index = -10; index < 17; ++index) {
+    if (index >= 0) {
+      measurement.buses[0].voltage[0] += voltage_step_pu;
+      measurement.terminals[0].current[0] += Phasor{0, -reactive_current_step_pu};
+    }
+    detector.detect_urgency(measurement, std::array{TerminalRecord{}});
+    count += index >= 0 && detector.is_facing_fault(0) ? 1 : 0;
+  }
+  return count;
+}
+
+TEST(FrameUrgency, OnlyAStrongOrWeakEndOfTheFaultedLineFacesTheFault) {
+  EXPECT_EQ(count_facing_ticks(-0.005, 0.5), 6);
+  EXPECT_EQ(count_facing_ticks(-0.05, 0), 6);
+  // The fault is far beyond the line, or behind the terminal.
+  EXPECT_EQ(count_facing_ticks(-0.005, 0.1), 0);
+  EXPECT_EQ(count_facing_ticks(-0.05, -0.2), 0);
+}
+
+TEST(FrameUrgency, DistantBoltedFaultIsUrgentOnlyAtItsOnset) {
+  std::vector expected(17, Urgency::none);
+  expected[0] = expected[1] = Urgency::urgent;
+  EXPECT_EQ(detect_ramp_urgencies({-0.008, 0}), expected);
+}
+
+TEST(FrameUrgency, ResistiveFaultIsUrgentWhileItBuildsUp) {
+  EXPECT_EQ(detect_ramp_urgencies({0, -0.002}), std::vector(17, Urgency::urgent));
+}
+
+TEST(FrameUrgency, NearbyFaultIsCriticalAndThenUrgent) {
+  std::vector expected(17, Urgency::urgent);
+  std::fill_n(expected.begin(), 4, Urgency::critical);
+  EXPECT_EQ(detect_ramp_urgencies({-0.05, 0}), expected);
+}
+
+}  // namespace
+}  // namespace wabp

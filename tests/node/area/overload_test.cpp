@@ -1,0 +1,78 @@
+#include <gmock/gmock.h>
+#include <deque>
+
+#include "node/area_harness/area_harness.hpp"
+
+namespace wabp {
+namespace {
+
+/// A master behind an unbounded receive queue, on a processor that evaluates a frame in kFrameProcessingTime.
+class SlowMaster final : public Node {
+ public:
+  explicit SlowMaster(std::unique_ptr<Node> master) : master_(std::move(master)) {}
+
+  void on_datagram(ByteSpan datagram, Timestamp received_at, const ClockReading& /*clock*/,
+                   NetworkIndex /*network*/) override {
+    queue_.push_back({received_at, {datagram.begin(), datagram.end()}});
+  }
+
+  void on_timer(const ClockReading& clock, Timestamp /*drained_until*/) override {
+    for (; !queue_.empty() && busy_until_ <= clock.time; queue_.pop_front()) {
+      const std::uint64_t frame_count = get_status().frame_count;
+      master_->on_datagram(queue_.front().bytes, queue_.front().received_at, clock);
+      busy_until_ = clock.time + kFrameProcessingTime * static_cast<int>(get_status().frame_count - frame_count);
+    }
+    master_->on_timer(clock, queue_.empty() ? clock.time : queue_.front().received_at);
+  }
+
+  Timestamp get_next_deadline() const override { return {}; }
+
+  const MasterStatus& get_status() {
+    dynamic_cast<Master&>(*master_).fill_status(status_);
+    return status_;
+  }
+
+ private:
+  /// The idle frames of the area need twice this processor.
+  static constexpr Duration kFrameProcessingTime = 4ms;
+
+  struct QueuedDatagram {
+    Timestamp received_at;
+    std::vector<std::uint8_t> bytes;
+  };
+
+  std::unique_ptr<Node> master_;
+  std::deque<QueuedDatagram> queue_;
+  Timestamp busy_until_;
+  MasterStatus status_;
+};
+
+class OverloadTest : public testing::Test, protected AreaHarness {
+ protected:
+  OverloadTest() : AreaHarness("[[event]]\nat_ms = 4000\naction = 'fault'\ntype = 'abc'\n") {}
+};
+
+TEST_F(OverloadTest, SaturatedMastersRefuseAFaultAndReplicateWithinASecond) {
+  for (const NodeId master : area.masters) {
+    get_host(master).process = std::make_unique<SlowMaster>(std::move(get_host(master).process));
+  }
+  run_for(5s);
+
+  const ZoneId faulted_zone = grid.get_record().faults.at(0).zone;
+  for (const NodeId master : area.masters) {
+    std::vector<NodeId> reporters;
+    for (const RefusalEntry& entry : read_entries<RefusalEntry>(master)) {
+      if (entry.refusal.window.zone == faulted_zone) {
+        reporters.push_back(entry.reporter);
+      }
+    }
+    EXPECT_THAT(reporters, testing::IsSupersetOf(area.masters));
+    const MasterStatus& status = dynamic_cast<SlowMaster&>(*get_host(master).process).get_status();
+    EXPECT_GT(status.traffic.get_drop_count(DropCause::overload), 0);
+    EXPECT_TRUE(status.alarms.contains(Alarm::datagrams_rejected));
+  }
+  EXPECT_EQ(count_remote_trips(), 0);
+}
+
+}  // namespace
+}  // namespace wabp

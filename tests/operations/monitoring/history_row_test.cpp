@@ -1,0 +1,145 @@
+#include "common/core/random.hpp"
+#include "operations/admin/history_routes.hpp"
+#include "operations/history/text_formats.hpp"
+#include "operations/monitoring/logged_area.hpp"
+
+namespace wabp {
+namespace {
+
+class HistoryRows : public LoggedArea {
+ protected:
+  static RefusalEntry make_refusal(int start_ms, std::uint32_t zone = 7) {
+    return {.reporter = kStandby, .refusal = {.window = {ZoneId{zone}, 1, Tick{start_ms * 1ms}}}};
+  }
+
+  static RefusalEntry make_unexplained(int start_ms, int time_ms) {
+    RefusalEntry entry = make_refusal(start_ms);
+    entry.refusal.reason = RefusalReason::unexplained_differential;
+    entry.time = Timestamp{time_ms * 1ms};
+    return entry;
+  }
+
+  static std::vector<std::string> list_ids(const OrderedJson& rows) {
+    std::vector<std::string> ids;
+    for (const OrderedJson& row : rows) {
+      ids.push_back(row["id"]);
+    }
+    return ids;
+  }
+
+  void expect_rows(const LogContents& log, std::vector<std::string> expected_ids) {
+    write_log(primary.runtime.data_directory, log);
+    EXPECT_EQ(list_ids(list_faults()), expected_ids);
+    std::ranges::reverse(expected_ids);
+    EXPECT_EQ(list_ids(list_faults({.order = SortOrder::descending})), expected_ids);
+  }
+
+  /// Zone 7 has decisions among its refusals, and zone 8 an unbroken series of refusals.
+  void write_random_log() {
+    Random random(1);
+    LogContents log;
+    for (int start_ms = 1000; start_ms < 8000; start_ms += 1 + static_cast<int>(60 * random.draw_uniform())) {
+      log.entries.emplace_back(make_refusal(start_ms, 8));
+      RefusalEntry refusal = make_refusal(start_ms);
+      if (const double draw = random.draw_uniform(); draw < 0.1) {
+        log.entries.emplace_back(make_decision_entry(kPrimary, start_ms));
+      } else if (draw < 0.7) {
+        refusal.refusal.reason = draw < 0.2 ? RefusalReason::window_closed : RefusalReason::missing_frames;
+        log.entries.emplace_back(refusal);
+      } else if (draw < 0.8) {
+        log.entries.emplace_back(make_unexplained(start_ms, start_ms + static_cast<int>(12'000 * (draw - 0.7))));
+      }
+    }
+    write_log(primary.runtime.data_directory, log);
+    entries = log.entries;
+  }
+
+  std::vector<LogEntry> entries;
+};
+
+TEST_F(HistoryRows, DecisionOverridesEachRefusalThatOverlapsIt) {
+  expect_rows({.entries = {make_refusal(5), make_refusal(40), make_decision_entry(kPrimary, 100), make_refusal(120),
+                           make_refusal(210)}},
+              {"7-1-5", "7-1-100", "7-1-210"});
+}
+
+TEST_F(HistoryRows, UnexplainedDifferentialSharesTheRowOfTheTripThatEndsIt) {
+  expect_rows(
+      {.entries = {make_unexplained(1900, 1990), make_decision_entry(kPrimary, 2700), make_unexplained(1900, 2705),
+                   make_unexplained(5000, 5090), make_decision_entry(kPrimary, 5300), make_unexplained(8000, 8090),
+                   make_decision_entry(kPrimary, 9100), make_unexplained(8000, 9105)}},
+      {"7-1-2700", "7-1-5000", "7-1-5300", "7-1-8000", "7-1-9100"});
+}
+
+TEST_F(HistoryRows, RowHasTheReasonUnexplainedDifferentialOnlyWithoutAnother) {
+  write_log(primary.runtime.data_directory,
+            {.entries = {make_unexplained(100, 190), make_refusal(110), make_refusal(500), make_unexplained(510, 600),
+                         make_unexplained(900, 990)}});
+  const OrderedJson rows = list_faults();
+  ASSERT_EQ(rows.size(), 3);
+  EXPECT_EQ(rows[0]["reason"], "missing_frames");
+  EXPECT_EQ(rows[1]["reason"], "missing_frames");
+  EXPECT_EQ(rows[2]["reason"], "unexplained_differential");
+}
+
+TEST_F(HistoryRows, RefusalsOfOneFaultShareARowAcrossAWholeSecond) {
+  expect_rows({.entries = {make_refusal(1999), make_refusal(2001)}}, {"7-1-1999"});
+}
+
+TEST_F(HistoryRows, RowOfSeveralRefusalsIsSortedByItsOwnTime) {
+  expect_rows({.entries = {make_refusal(100, 8), make_decision_entry(kPrimary, 130), make_refusal(160, 8)}},
+              {"8-1-100", "7-1-130"});
+}
+
+TEST_F(HistoryRows, TimeFiltersPartitionTheRowsAndChangeNone) {
+  write_random_log();
+  const OrderedJson all_rows = list_faults({.order = SortOrder::descending});
+  ASSERT_GT(all_rows.size(), 100);
+  OrderedJson filtered_rows = OrderedJson::array();
+  for (Tick last{8100ms}; last > Tick{900ms}; last -= 97ms) {
+    const OrderedJson rows = list_faults({.first = last - 96ms, .last = last, .order = SortOrder::descending});
+    filtered_rows.insert(filtered_rows.end(), rows.begin(), rows.end());
+  }
+  ASSERT_EQ(list_ids(filtered_rows), list_ids(all_rows));
+  EXPECT_TRUE(filtered_rows == all_rows);
+  std::reverse(filtered_rows.begin(), filtered_rows.end());
+  EXPECT_TRUE(filtered_rows == list_faults());
+}
+
+TEST_F(HistoryRows, EachEntryIsInOneRowAndItsIdExplainsThatRow) {
+  write_random_log();
+  const MasterClients clients = make_clients();
+  MergedHistory history(get_history_sources(clients), PageQuery{.order = SortOrder::descending});
+  std::size_t entry_count = 0;
+  while (const std::optional<FaultHistory> row = history.read_fault()) {
+    entry_count += row->entries.size();
+    LogEntry entry;
+    ASSERT_TRUE(decode_entry(*row->entries.rbegin(), entry));
+    MergedHistory nearby_history(get_history_sources(clients), *get_window(entry));
+    ASSERT_EQ(find_fault(nearby_history, *get_window(entry)).value().entries, row->entries);
+  }
+  EXPECT_EQ(entry_count, entries.size());
+}
+
+TEST_F(HistoryRows, PagesReturnEachRowOnceAlthoughMoreRowsThanTheLimitShareATime) {
+  LogContents log;
+  for (std::uint32_t zone = 1; zone <= 7; ++zone) {
+    log.entries.insert(log.entries.end(), {make_refusal(100, zone), make_refusal(150, zone), make_refusal(400, zone)});
+  }
+  write_log(primary.runtime.data_directory, log);
+  const MasterClients clients = make_clients();
+  const HttpRoutes routes = make_history_routes([&](const auto& /*zone*/) { return get_history_sources(clients); });
+  HttpRequest request;
+  request.parameters["limit"] = "3";
+  std::vector<std::string> paged_ids;
+  for (int page_index = 0; page_index < 6; ++page_index) {
+    const OrderedJson page = OrderedJson::parse(routes.at("/api/v1/decisions").handle_request(request).body);
+    std::ranges::copy(list_ids(page["decisions"]), std::back_inserter(paged_ids));
+    request.parameters["before"] = paged_ids.back();
+  }
+  EXPECT_EQ(paged_ids.size(), 14);
+  EXPECT_EQ(paged_ids, list_ids(list_faults({.order = SortOrder::descending})));
+}
+
+}  // namespace
+}  // namespace wabp

@@ -1,0 +1,175 @@
+#include <fmt/core.h>
+#include <mutex>
+
+#include "apps/end_to_end/web_driver.hpp"
+#include "operations/admin/page_route.hpp"
+
+namespace wabp {
+namespace {
+
+using nlohmann::json;
+using testing::AllOf;
+using testing::HasSubstr;
+using testing::Not;
+
+/// Shows the live page in a browser, with answers that the test sets.
+class ScriptedPage : public testing::Test {
+ protected:
+  void SetUp() override {
+    if (!WebDriver::is_installed()) {
+      GTEST_SKIP() << "chromium or chromedriver is not on PATH";
+    }
+    server_.Get("/", [](const httplib::Request& /*request*/, httplib::Response& response) {
+      response.set_content(make_page_route().handle_request({}).body, "text/html");
+    });
+    server_.Get("/api/v1/(.*)", [this](const httplib::Request& request, httplib::Response& response) {
+      const std::scoped_lock lock(mutex_);
+      response.set_content(make_answer(request).dump(), "application/json");
+    });
+    const int port = server_.bind_to_any_port("127.0.0.1");
+    thread_ = std::jthread([this] { server_.listen_after_bind(); });
+    browser.emplace().open_page(fmt::format("http://127.0.0.1:{}/", port));
+    browser->wait_for_text("#areas", HasSubstr("protected"));
+  }
+
+  void TearDown() override {
+    browser.reset();
+    server_.stop();
+  }
+
+  void update_area(const json& members) {
+    const std::scoped_lock lock(mutex_);
+    area_.update(members);
+  }
+
+  void set_map(const json& map) {
+    const std::scoped_lock lock(mutex_);
+    map_ = map;
+  }
+
+  void update_history(const json& members) {
+    const std::scoped_lock lock(mutex_);
+    history_.update(members);
+  }
+
+  void add_row(int time_ms, const std::string& zone, const std::string& outcome) {
+    const std::scoped_lock lock(mutex_);
+    rows_.emplace(time_ms, json{{"id", fmt::format("{}-1-{}", zone, time_ms)},
+                                {"time", fmt::format("1970-01-01T00:00:00.{:03}Z", time_ms)},
+                                {"zone", zone},
+                                {"outcome", outcome},
+                                {"reason", "missing_frames"},
+                                {"latency_ms", nullptr},
+                                {"missing_substations", {"Farrow"}},
+                                {"timeline", json::array()}});
+  }
+
+  void click_element(const std::string& selector) {
+    browser->run_script(fmt::format("document.querySelector('{}').click()", selector));
+  }
+
+  std::optional<WebDriver> browser;
+
+ private:
+  json make_answer(const httplib::Request& request) const {
+    if (request.matches[1] == "areas") {
+      return {{"time", "1970-01-01T00:00:09.000Z"}, {"areas", json::array({area_})}, {"map_id", map_["id"]}};
+    }
+    if (request.matches[1] == "map") {
+      return map_;
+    }
+    json answer = history_;
+    bool is_listed = !request.has_param("before");
+    for (const auto& [time_ms, row] : rows_) {
+      if (row["id"] == request.get_param_value("id")) {
+        return row;
+      }
+      if (is_listed && answer["decisions"].size() < 100) {
+        answer["decisions"].push_back(row);
+      }
+      is_listed |= row["id"] == request.get_param_value("before");
+    }
+    return answer;
+  }
+
+  json area_ = json::parse(R"({"area": 0, "state": "protected", "holder": "primary", "standby": "standby",
+      "standby_fit": true, "command_deadline_ms": 15, "witnesses": [], "active_orders": [], "alarms": [],
+      "unprotected_zones": [], "errors": []})");
+  json history_ = json::parse(R"({"logs_merged": true, "errors": [], "gaps": [], "decisions": []})");
+  json map_ = json::parse(R"({"id": null})");
+  std::multimap<int, json, std::greater<>> rows_;
+  std::mutex mutex_;
+  httplib::Server server_;
+  std::jthread thread_;
+};
+
+TEST_F(ScriptedPage, EveryRefusalAndAnEarlierTripCanBeFound) {
+  add_row(1, "tripped", "on_time");
+  for (int index = 0; index < 120; ++index) {
+    add_row(10 + index / 7, fmt::format("line{}.", index), "refused");
+  }
+  browser->wait_for_text("#decisions", AllOf(HasSubstr("line119."), HasSubstr("line60."), HasSubstr("line14."),
+                                             Not(HasSubstr("tripped"))));
+  click_element("#history-pages button");
+  browser->wait_for_text(
+      "#decisions", AllOf(HasSubstr("line20."), HasSubstr("line15."), Not(HasSubstr("line14.")), HasSubstr("tripped")));
+  browser->wait_for_text("#timeline", HasSubstr("Earlier fault: line"));
+  click_element("#history-pages button");
+  browser->wait_for_text("#decisions", HasSubstr("line119."));
+  browser->wait_for_text("#timeline", HasSubstr("Latest fault: line119."));
+}
+
+TEST_F(ScriptedPage, AnOpenGapIsCalledOpenAndItsDetailsStayOpen) {
+  const auto set_open_gap_end = [&](const std::string& end, const std::string& checked_until) {
+    update_history({{"checked_until", checked_until},
+                    {"gaps",
+                     {{{"from", "10:02"}, {"until", "10:03"}, {"substations", {"Calder"}}},
+                      {{"from", "10:01"}, {"until", end}, {"substations", {"Farrow"}}}}}});
+  };
+  set_open_gap_end("10:04", "10:04");
+  browser->wait_for_text("summary", HasSubstr("has lasted since 10:01"));
+  click_element("summary");
+  set_open_gap_end("10:05", "10:05");
+  browser->wait_for_text("details[open] table", HasSubstr("10:05"));
+  set_open_gap_end("10:05", "10:06");
+  browser->wait_for_text("summary", HasSubstr("ended at 10:05"));
+}
+
+TEST_F(ScriptedPage, ARefreshDuringAClickKeepsTheLink) {
+  add_row(1, "first", "on_time");
+  browser->wait_for_text("#timeline", HasSubstr("Latest fault: first"));
+  browser->run_script(R"(window.link = document.querySelector('#decisions a');
+                         link.dispatchEvent(new PointerEvent('pointerdown', {bubbles: true})))");
+  add_row(2, "second", "on_time");
+  browser->wait_for_text("#timeline", HasSubstr("Latest fault: second"));
+  EXPECT_EQ(browser->run_script("return link.isConnected"), true);
+  browser->run_script("link.dispatchEvent(new PointerEvent('pointerup', {bubbles: true})); link.click(); link.click()");
+  browser->wait_for_text("#timeline", HasSubstr("Selected fault: first"));
+  browser->wait_for_text("#decisions", HasSubstr("second"));
+  click_element("#timeline p button");
+  browser->wait_for_text("#timeline", HasSubstr("Latest fault: second"));
+}
+
+TEST_F(ScriptedPage, MapMarksARenamedBlockedZoneOnlyOfItsOwnPlan) {
+  set_map(json::parse(R"({"id": "1", "plan_id": "own", "masters": [], "substation_zones": [],
+      "substations": [{"name": "A", "area": 0, "substation": 0, "x_km": 0, "y_km": 0},
+                      {"name": "B", "area": 0, "substation": 1, "x_km": 10, "y_km": 10}],
+      "lines": [{"zone_id": 7, "name": "Renamed", "substations": [0, 1]}]})"));
+  update_area(json::parse(R"({"plan_id": "own",
+      "unprotected_zones": [{"zone_id": 7, "zone": "AB", "reason": "operator_block", "substations": []}]})"));
+  browser->wait_for_text("#map path.warning", HasSubstr("Renamed"));
+  update_area({{"plan_id", "other"}});
+  browser->wait_for_text("#map path.warning", "");
+}
+
+TEST_F(ScriptedPage, DeadMastersAreNotShownAsWell) {
+  browser->wait_for_text("#tiles", HasSubstr("0 masters not fit"));
+  update_area({{"standby_fit", false}});
+  browser->wait_for_text("#tiles", HasSubstr("1 masters not fit"));
+  update_area({{"state", "unknown"}, {"age_ms", nullptr}});
+  browser->wait_for_text("#connection", AllOf(HasSubstr("No master answers"), Not(HasSubstr("Updated"))));
+  browser->wait_for_text("#history-age", HasSubstr("area 0"));
+}
+
+}  // namespace
+}  // namespace wabp

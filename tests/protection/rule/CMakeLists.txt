@@ -1,0 +1,2 @@
+find_package(rapidcheck REQUIRED)
+wabp_add_tests(protection wabp_decision wabp_measurement rapidcheck)

@@ -1,0 +1,129 @@
+#include <gtest/gtest.h>
+
+#include "protection/measurement/busbar_monitor.hpp"
+#include "protection/measurement/station_monitor.hpp"
+
+namespace wabp {
+namespace {
+
+/// Terminals 0 and 1 are on busbar 0, and 2 and 3 on busbar 1. Terminal 4 is the coupler.
+class BusbarMonitorTest : public testing::Test {
+ protected:
+  static constexpr std::array kLoads{3.0, 1.0, -2.5, -1.5, 4.0};
+  static constexpr std::array kFirstBusbarFault{-20.0, -7.0, -12.0, -15.0, 27.0};
+
+  static SubstationConfig make_config() {
+    SubstationConfig config{.buses = {{BusId{0}, "A", 230}, {BusId{1}, "B", 230, true, BusId{0}}},
+                            .zones = {{.kind = ZoneKind::bus, .busbar_breakers = std::vector<TerminalId>()}}};
+    for (std::uint32_t index = 0; index < 4; ++index) {
+      config.terminals.push_back({.id = TerminalId{index},
+                                  .disconnectors = std::vector<DisconnectorConfig>{{"A", BusId{0}}, {"B", BusId{1}}}});
+      config.zones[0].terminals.push_back({TerminalId{index}});
+    }
+    config.terminals.push_back({.id = TerminalId{4}, .bus = BusId{1}, .busbar = BusId{0}});
+    std::ranges::transform(config.terminals, std::back_inserter(*config.zones[0].busbar_breakers), &TerminalConfig::id);
+    return config;
+  }
+
+  /// The records show a bus fault since `fault_onset`, if that is set.
+  void run_ticks(int count, std::array<double, 5> currents_pu) {
+    for (int step = 0; step < count; ++step) {
+      Measurement measurement{tick += 1ms, std::vector<BusMeasurement>(2), std::vector<TerminalMeasurement>(5)};
+      for (std::size_t index = 0; index < records.size(); ++index) {
+        measurement.terminals[index].current = {currents_pu[index]};
+        measurement.terminals[index].is_valid = true;
+        measurement.terminals[index].open_disconnectors = open_disconnectors[index];
+        records[index] = {.direction = direction};
+        if (fault_onset && index < 4) {
+          records[index].set_flag(TerminalFlag::bus_unbalanced);
+          records[index].set_flag(TerminalFlag::bus_faulted);
+          records[index].bus_age_ms = (tick - *fault_onset).count();
+        }
+      }
+      monitor.select_voltages(measurement, records);
+      monitor.update_records(measurement, records);
+    }
+  }
+
+  Tick get_window_start() const { return tick - std::chrono::milliseconds{records[0].bus_age_ms}; }
+
+  BusbarMonitor monitor{make_config(), 0};
+  std::array<TerminalRecord, 5> records;
+  std::array<std::uint8_t, 5> open_disconnectors{0b10, 0b10, 0b01, 0b01, 0};
+  Direction direction = Direction::none;
+  Tick tick{10s};
+  std::optional<Tick> fault_onset;
+};
+
+TEST_F(BusbarMonitorTest, KeepsItsSelectionUntilTheFirstBusbarIsCleared) {
+  run_ticks(100, kLoads);
+  fault_onset = tick;
+  run_ticks(3, kFirstBusbarFault);
+  EXPECT_EQ(records[3].omitted_breakers.mask, 0b01100);
+  run_ticks(40, {-20, -7, -12, -15, 0});
+  EXPECT_TRUE(records[3].has_flag(TerminalFlag::bus_faulted));
+  EXPECT_EQ(records[3].omitted_breakers.mask, 0b01100);
+  EXPECT_EQ(get_window_start(), fault_onset);
+  const Tick cleared_at = tick;
+  run_ticks(20, {0, 0, -12, -15, 0});
+  EXPECT_EQ(records[3].omitted_breakers.mask, 0b00011);
+  EXPECT_GT(get_window_start(), cleared_at);
+}
+
+TEST_F(BusbarMonitorTest, LeavesAFaultOfBothBusbarsToBeRefused) {
+  run_ticks(100, kLoads);
+  fault_onset = tick;
+  run_ticks(20, {-20, -7, -12, -15, 0});
+  EXPECT_TRUE(records[0].has_flag(TerminalFlag::bus_unbalanced));
+  EXPECT_FALSE(records[0].has_flag(TerminalFlag::bus_faulted));
+}
+
+TEST_F(BusbarMonitorTest, SeesATieOpenDuringADisturbanceAlthoughItsPositionIsLate) {
+  open_disconnectors[1] = 0;
+  run_ticks(100, {3, 1, -2.5, -1.5, 2});
+  direction = Direction::reverse;
+  run_ticks(100, kLoads);
+  fault_onset = tick;
+  run_ticks(3, kFirstBusbarFault);
+  EXPECT_EQ(records[3].omitted_breakers.mask, 0b01100);
+}
+
+TEST_F(BusbarMonitorTest, OnlyAWrongPositionRaisesTheStationsAlarm) {
+  const SubstationConfig config = make_config();
+  StationMonitor station(config);
+  const auto make_balanced = [](double magnitude_pu) {
+    return ThreePhase{magnitude_pu, magnitude_pu * Phasor(-0.5, -0.866), magnitude_pu * Phasor(-0.5, 0.866)};
+  };
+  const auto raises_alarm = [&] {
+    Measurement measurement{
+        tick, {2, {.voltage = make_balanced(1), .is_valid = true}}, std::vector<TerminalMeasurement>(5)};
+    for (std::size_t index = 0; index < kLoads.size(); ++index) {
+      TerminalMeasurement& terminal = measurement.terminals[index];
+      terminal.current = make_balanced(kLoads[index]);
+      terminal.is_valid = terminal.is_breaker_closed = true;
+      terminal.open_disconnectors = open_disconnectors[index];
+    }
+    for (int step = 0; step < 1000; ++step) {
+      measurement.tick = tick += 1ms;
+      station.process_measurement(measurement, true);
+    }
+    return station.has_measurement_alarm();
+  };
+  EXPECT_FALSE(raises_alarm());
+  open_disconnectors[0] = 0b01;
+  EXPECT_TRUE(raises_alarm());
+}
+
+TEST_F(BusbarMonitorTest, ReportsAPositionThatTheLoadContradicts) {
+  run_ticks(100, kLoads);
+  EXPECT_EQ(monitor.get_mismatch_start(), Tick::max());
+  open_disconnectors[0] = 0b01;
+  run_ticks(100, kLoads);
+  EXPECT_LT(monitor.get_mismatch_start(), tick - 80ms);
+  open_disconnectors[0] = 0b10;
+  run_ticks(20, kLoads);
+  EXPECT_EQ(monitor.get_mismatch_start(), Tick::max());
+}
+
+}  // namespace
+}  // namespace wabp

@@ -1,0 +1,82 @@
+#include "testbed/launcher/udp_probe.hpp"
+
+#include <gtest/gtest.h>
+#include <future>
+
+#include "platform/runtime/clock.hpp"
+
+namespace wabp {
+namespace {
+
+/// A master's host probes two hosts, each with half of the substations. The deadline is so long that a stall of the
+/// test's host makes no probe late.
+class UdpProbeTest : public testing::Test {
+ protected:
+  struct ProbeHost {
+    RunSetup setup;
+    std::pair<ControlChannel, ControlChannel> channels = ControlChannel::create_pair();
+    std::future<void> result;
+  };
+
+  void start_host(std::size_t host_index) {
+    ProbeHost& host = hosts.emplace_back();
+    host.setup.plan = plan;
+    host.setup.plan.areas[0].timing.command_deadline = 1h;
+    host.setup.placement = placement;
+    host.setup.host_index = host_index;
+    host.result = std::async(std::launch::async, [probe = std::make_shared<UdpProbe>(host.setup, host.channels.first)] {
+      probe->run_until_stopped();
+    });
+  }
+
+  /// Returns the results of the first host that was started.
+  HostRecord run_probes() {
+    hosts[0].channels.second.send_message(ProbeRequest{BeginScenario{}});
+    std::this_thread::sleep_for(600ms);
+    for (ProbeHost& host : hosts) {
+      host.channels.second.send_message(ProbeRequest{StopRun{read_system_time() + 700ms}});
+    }
+    hosts[0].result.get();
+    HostRecord record;
+    hosts[0].channels.second.receive_messages<ProbeReport>([&]<class Report>(const Report& report) {
+      if constexpr (std::is_same_v<Report, HostRecord>) {
+        record = report;
+      }
+    });
+    return record;
+  }
+
+  Host make_host(std::uint32_t index, HostRole role) const {
+    return {.address = {INADDR_LOOPBACK + 1 + index, port_reservation.get_local_address().port}, .roles = {role}};
+  }
+
+  Plan plan = make_plan(Scenario{.grid = {.substation_count = 12}});
+  UdpSocket port_reservation{SocketAddress{}};
+  Placement placement = place_on_hosts(
+      plan, {make_host(0, HostRole::master), make_host(1, HostRole::substation), make_host(2, HostRole::substation)});
+  std::deque<ProbeHost> hosts;
+};
+
+TEST_F(UdpProbeTest, PairIsOnTimeIfBothProbesAre) {
+  for (const std::size_t host_index : {0, 1, 2}) {
+    start_host(host_index);
+  }
+  const ProbePairCounts counts = run_probes().probe_pairs.at(0);
+  EXPECT_GT(counts.pair_count, 0);
+  EXPECT_EQ(counts.late_count, 0);
+}
+
+TEST_F(UdpProbeTest, PairIsLateIfEitherProbeIs) {
+  start_host(0);
+  start_host(1);
+  const HostRecord record = run_probes();
+  const auto lost_count = std::ranges::find(record.measurements, "udp_probe_lost_count", &HostMeasurement::name)->value;
+  const ProbePairCounts counts = record.probe_pairs.at(0);
+  // Some lines have one end on the silent host, some have both, and some neither.
+  EXPECT_GT(2 * counts.late_count, lost_count);
+  EXPECT_LT(counts.late_count, lost_count);
+  EXPECT_LT(counts.late_count, counts.pair_count);
+}
+
+}  // namespace
+}  // namespace wabp
