@@ -4,6 +4,7 @@ A type is a `struct` format character, an Array, an Optional or an Aggregate. Va
 """
 
 import struct
+from itertools import accumulate
 from typing import Any, NamedTuple
 
 
@@ -34,9 +35,11 @@ RECORD_FIELDS = {
     "samples": Optional(Aggregate(["B", Array(Array("b", 3), 3), Array("b", 3)], has_exponent=True)),
     "end": Aggregate(["B", "?", "?", "?", "?", "?"]), "omitted_breakers": Aggregate(["I"]),
 }
+CHECKPOINT = Aggregate(["B", Aggregate(["B", Array("b", 6), "b", "b", "B"], has_exponent=True),
+                        Aggregate([Array("B", 2)])])
 PLAIN_MARKER = 1
-RICE_ESCAPE_QUOTIENT = 5
-EXACT_ORDER = 15
+MAX_SHIFT = 15
+MAX_LANE_COUNT = 8
 CHECKPOINT_INTERVAL_MS = 32
 # The bit of the encoded EndState for each of its fields.
 END_STATE_SHIFTS = (0, 5, 6, 7, 3, 4)
@@ -65,7 +68,43 @@ def decode_zigzag(code: int) -> int:
 
 
 def rescale_value(value: int, shift: int) -> int:
-    return value >> min(shift, 15) if shift >= 0 else value << min(-shift, 15)
+    return value >> shift if shift >= 0 else value << -shift
+
+
+def compute_shift(exponent: int, previous_exponent: int) -> int:
+    return max(-MAX_SHIFT, min(exponent - previous_exponent, MAX_SHIFT))
+
+
+def wrap_value(kind: str, value: int) -> int:
+    """Returns the low bits of `value` as the format character `kind`."""
+    size = struct.calcsize(kind)
+    return int.from_bytes((value % 256**size).to_bytes(size, "little"), "little", signed=kind.islower())
+
+
+def is_lane_array(kind: Any) -> bool:
+    return isinstance(kind, Array) and kind.item in ("b", "B", "h", "H", BYTE_CODE) and kind.length <= MAX_LANE_COUNT
+
+
+def load_lanes(kind: Array, value: list[Any]) -> list[int]:
+    return list(struct.unpack(f"<{kind.length}{'h' if kind.item in ('h', 'H') else 'b'}", pack_value(kind, value)))
+
+
+def store_lanes(kind: Array, lanes: list[int]) -> list[Any]:
+    return [[lane % 256] if kind.item == BYTE_CODE else wrap_value(kind.item, lane) for lane in lanes]
+
+
+def add_lanes(left: list[int], right: list[int]) -> list[int]:
+    return [wrap_value("h", first + second) for first, second in zip(left, right)]
+
+
+def rescale_lanes(lanes: list[int], shift: int) -> list[int]:
+    return [wrap_value("h", rescale_value(lane, shift)) for lane in lanes]
+
+
+def predict_lane(predictor: int, previous: int, second: int, third: int) -> int:
+    step_sum = wrap_value("h", 2 * previous - second - third)
+    return (previous, previous - (wrap_value("h", step_sum + (step_sum < 0) + 1) >> 2), 2 * previous - second,
+            2 * previous - second - (wrap_value("h", previous + 4) >> 3))[predictor]
 
 
 class BlockReader:
@@ -77,103 +116,152 @@ class BlockReader:
         self.bits >>= count
         return value
 
-    def count_zeros(self) -> int:
-        return (self.bits & -self.bits).bit_length() - 1
-
     def read_exp_golomb(self, order: int) -> int:
-        width = self.count_zeros() + order
+        width = (self.bits & -self.bits).bit_length() - 1 + order
         self.read_bits(width - order + 1)
         return (1 << width) + self.read_bits(width) - (1 << order)
 
-    def read_rice(self, order: int) -> int:
-        quotient = min(self.count_zeros(), RICE_ESCAPE_QUOTIENT)
-        self.read_bits(quotient)
-        if quotient == RICE_ESCAPE_QUOTIENT:
-            return (quotient << order) + self.read_exp_golomb(order + 1)
-        return quotient << order | self.read_bits(order + 1) >> 1
+    def read_byte(self) -> int:
+        return self.read_bits() and (self.read_bits(8) if self.read_bits() else self.read_bits(3) + 1)
 
-    def read_value(self, kind: Any, is_element: bool = False) -> Any:
-        if self.read_bits():
-            return make_default(kind)
+    def read_lanes(self, count: int, width: int | None = None) -> list[int]:
+        if width is None:
+            width = self.read_bits(4)
+            width += width == 15
+        return [decode_zigzag(self.read_bits(width)) for _ in range(count)]
+
+    def read_array(self, count: int) -> list[int]:
+        if count != 6:
+            return self.read_lanes(count)
+        real, imaginary = self.read_lanes(2)
+        is_balanced = self.read_bits()
+        terms = ((real, imaginary), (imaginary, -real), (real, -imaginary), (imaginary, real))
+        balanced = [is_balanced * (887 * rotated - 512 * halved + 512 >> 10) for halved, rotated in terms]
+        return [real, imaginary, *add_lanes(balanced, self.read_lanes(4))]
+
+    def read_value(self, kind: Any) -> Any:
+        if kind in ("b", "B"):
+            return wrap_value(kind, self.read_byte())
+        return self.read_nondefault_value(kind) if self.read_bits() else make_default(kind)
+
+    def read_nondefault_value(self, kind: Any) -> Any:
         if kind == "?":
             return 1
         if isinstance(kind, str):
-            size = struct.calcsize(kind)
-            code = self.read_exp_golomb(8 * size - 3 if is_element else 3 * size - 1) + 1
+            code = self.read_exp_golomb(5) + 1
             return decode_zigzag(code) if kind.islower() else code
         if isinstance(kind, Optional):
             return self.read_value(kind.item)
-        return [self.read_value(member, is_element or isinstance(kind, Array)) for member in list_members(kind)]
+        if is_lane_array(kind):
+            return store_lanes(kind, self.read_array(kind.length))
+        if isinstance(kind, Array) and is_lane_array(kind.item):
+            rows = accumulate((self.read_lanes(kind.item.length) for _ in range(kind.length)), add_lanes)
+            return [store_lanes(kind.item, row) for row in rows]
+        return [self.read_value(member) for member in list_members(kind)]
 
-    def read_residuals(self, first: int, shifts: list[int], delayed: list[int] | None) -> list[int]:
-        predictor, order = self.read_bits(3), self.read_bits(4)
-        values, state = [first], (first, first, first)
-        for index, shift in enumerate(shifts[1:]):
-            previous, earlier, mean, repeated = (rescale_value(value, shift)
-                                                 for value in (*state, (delayed or values)[index]))
-            predictions = (previous, previous + 1, 2 * previous - earlier, (15 * previous + 4 >> 3) - earlier, mean,
-                           repeated)
-            residual = 0 if order == EXACT_ORDER else decode_zigzag(self.read_rice(order))
-            values.append(predictions[predictor] + residual)
-            state = (values[-1], previous, mean + (values[-1] - mean >> 1))
+    def read_difference(self, kind: Any, reference: Any, shift: int = 0) -> Any:
+        if isinstance(kind, str):
+            prediction = rescale_value(reference, shift if kind.islower() else 0)
+            return wrap_value(kind, prediction + decode_zigzag(self.read_byte()))
+        if is_lane_array(kind) and len(pack_value(kind, reference)) > 2:
+            return store_lanes(kind, self.read_array(kind.length) if self.read_bits() else add_lanes(
+                rescale_lanes(load_lanes(kind, reference), shift), self.read_lanes(kind.length)))
+        values: list[Any] = []
+        for member, member_reference in zip(list_members(kind), reference):
+            if values and isinstance(kind, Aggregate) and kind.has_exponent:
+                shift = compute_shift(values[0], reference[0])
+            values.append(self.read_difference(member, member_reference, shift))
         return values
 
-    def read_column(self, kind: Any, shifts: list[int], is_element: bool = False, delayed: Any = None) -> list[Any]:
-        """`shifts` has the change of the exponent at each item."""
-        if len(shifts) == 1 or self.read_bits():
-            return [self.read_value(kind, is_element)] * len(shifts)
-        if isinstance(kind, str):
-            return self.read_residuals(self.read_value(kind, is_element), shifts, delayed)
-        if isinstance(kind, Array):
-            columns: list[Any] = []
-            for index in range(kind.length):
-                previous_row = columns[-1] if index > 0 and isinstance(kind.item, Array) else None
-                reference = [item[index] for item in delayed] if delayed else previous_row
-                columns.append(self.read_column(kind.item, shifts, True, reference))
-            return [list(item) for item in zip(*columns)]
-        if isinstance(kind, Optional):
-            are_all_present = self.read_bits()
-            presence = [are_all_present or self.read_bits() for _ in shifts]
-            values = iter(self.read_column(kind.item, [0] * sum(presence)) if any(presence) else [])
-        else:
-            is_sparse = len(pack_value(kind, make_default(kind))) > 4 and self.read_bits()
-            presence = [not (is_sparse and self.read_bits()) for _ in shifts]
-            values = iter(self.read_aggregates(kind, sum(presence), is_element))
-        return [next(values) if is_present else make_default(kind) for is_present in presence]
+    def read_number_series(self, kind: str, first: int, shifts: list[int]) -> list[int]:
+        changes = [1] * len(shifts)
+        if not self.read_bits():
+            mask = self.read_bits(len(shifts))
+            order = 1 + 2 * self.read_bits(2)
+            changes = [mask >> index & 1 and decode_zigzag(self.read_exp_golomb(order) + 1)
+                       for index in range(len(shifts))]
+        values = [first]
+        for shift, change in zip(shifts, changes):
+            values.append(wrap_value("i", rescale_value(values[-1], shift if kind.islower() else 0) + change))
+        return [wrap_value(kind, value) for value in values]
 
-    def read_aggregates(self, kind: Aggregate, count: int, is_element: bool) -> list[Any]:
-        if count == 1:
-            return [self.read_value(kind, is_element)]
+    def read_residuals(self, prediction: list[int], width: int) -> tuple[list[int], int]:
+        """Returns the next lanes and the width of their residuals."""
+        width += decode_zigzag(self.read_exp_golomb(0))
+        return add_lanes(prediction, self.read_lanes(len(prediction), width)), width
+
+    def read_array_series(self, first: list[int], shifts: list[int]) -> list[list[int]]:
+        predictor = self.read_bits(2) if len(shifts) > 1 else 0
+        values, history, width = [first], [first] * 3, 4
+        for shift in shifts:
+            history = [rescale_lanes(lanes, shift) for lanes in history]
+            value, width = self.read_residuals([predict_lane(predictor, *lanes) for lanes in zip(*history)], width)
+            values.append(value)
+            history = [value, *history[:2]]
+        return values
+
+    def read_delayed_series(self, first: list[int], shifts: list[int], source: list[list[int]]) -> list[list[int]]:
+        is_exact = self.read_bits()
+        values, width = [first], 1
+        for shift, value in zip(shifts, source):
+            if shift != 0 or not is_exact:
+                value, width = self.read_residuals(rescale_lanes(value, shift), width)
+            values.append(value)
+        return values
+
+    def read_column(self, kind: Any, first: Any, shifts: list[int]) -> list[Any]:
+        """`shifts` has the change of the exponent at each item after `first`."""
+        if not shifts or not self.read_bits():
+            return [first] * (len(shifts) + 1)
+        if isinstance(kind, str):
+            return self.read_number_series(kind, first, shifts)
+        if is_lane_array(kind):
+            return [store_lanes(kind, lanes) for lanes in self.read_array_series(load_lanes(kind, first), shifts)]
+        if isinstance(kind, Array) and is_lane_array(kind.item):
+            rows = [self.read_array_series(load_lanes(kind.item, first[0]), shifts)]
+            for row in first[1:]:
+                rows.append(self.read_delayed_series(load_lanes(kind.item, row), shifts, rows[-1]))
+            return [[store_lanes(kind.item, row) for row in item] for item in zip(*rows)]
+        if isinstance(kind, Optional) or len(pack_value(kind, first)) > 4:
+            return self.read_sparse_column(kind, first, len(shifts))
+        return self.read_members(kind, first, len(shifts))
+
+    def read_sparse_column(self, kind: Any, first: Any, later_count: int) -> list[Any]:
+        default = make_default(kind)
+        mask = (1 << later_count) - 1 if self.read_bits() else self.read_bits(later_count)
+        presence = [first != default, *(mask >> index & 1 for index in range(later_count))]
+        first = first if presence[0] else self.read_nondefault_value(kind)
+        value_kind = kind.item if isinstance(kind, Optional) else kind
+        values = iter(self.read_members(value_kind, first, sum(presence) - 1) if isinstance(value_kind, Aggregate)
+                      else self.read_column(value_kind, first, [0] * (sum(presence) - 1)))
+        return [next(values) if is_present else default for is_present in presence]
+
+    def read_members(self, kind: Any, first: list[Any], later_count: int) -> list[Any]:
         columns: list[Any] = []
-        for field in kind.fields:
-            exponents = columns[0] if kind.has_exponent and isinstance(field, Array) else [0] * count
-            shifts = [0] + [later - earlier for earlier, later in zip(exponents, exponents[1:])]
-            columns.append(self.read_column(field, shifts, is_element))
+        shifts = [0] * later_count
+        for member, first_value in zip(list_members(kind), first):
+            columns.append(self.read_column(member, first_value, shifts))
+            if isinstance(kind, Aggregate) and kind.has_exponent:
+                shifts = list(map(compute_shift, columns[0][1:], columns[0]))
         return [list(item) for item in zip(*columns)]
 
-    def read_checkpoint(self, reference: bytes) -> bytes:
-        if self.read_bits():
-            return reference
-        is_raw = self.read_bits()
-        return bytes(self.read_bits(8) if is_raw else (byte + decode_zigzag(self.read_exp_golomb(0))) % 256
-                     for byte in reference)
-
-    def read_checkpoints(self, currents: list[Any], previous: list[bytes]) -> list[bytes]:
-        checkpoints: list[bytes] = []
-        for index in range(self.read_exp_golomb(2)):
-            if index >= len(previous):
-                checkpoints.append(self.read_checkpoint(checkpoints[-1] if index > 0 else predict_checkpoint(currents)))
-            else:
-                checkpoints.append(previous[index] if self.read_bits()
-                                   else self.read_checkpoint(previous[max(index - 1, 0)]))
+    def read_checkpoints(self, currents: list[Any], previous: list[Any]) -> list[Any]:
+        count = self.read_exp_golomb(2)
+        offset = self.read_bits() if previous else 0
+        checkpoints: list[Any] = []
+        for index in range(count):
+            reference = (previous[index - offset] if 0 <= index - offset < len(previous)
+                         else checkpoints[-1] if checkpoints else predict_checkpoint(currents))
+            checkpoints.append(self.read_difference(CHECKPOINT, reference) if self.read_bits() else reference)
         return checkpoints
 
 
-def predict_checkpoint(currents: list[Any]) -> bytes:
+def predict_checkpoint(currents: list[Any]) -> list[Any]:
     exponent, mantissas, error_bound, charging_bound, _ = currents
     shift = (max(abs(value) for value in mantissas) >> 7).bit_length()
-    rounded = [(value + (1 << shift >> 1) >> shift) % 256 for value in (*mantissas, error_bound, charging_bound)]
-    return bytes([CHECKPOINT_INTERVAL_MS, exponent + shift, *rounded, 0, 0, 0])
+    rounded = [wrap_value("b", value + (1 << shift >> 1) >> shift)
+               for value in (*mantissas, error_bound, charging_bound)]
+    return [CHECKPOINT_INTERVAL_MS, [exponent + shift, rounded[:6], *rounded[6:], 0], [[0, 0]]]
 
 
 def pack_record(record: dict[str, Any], checkpoints: list[bytes]) -> bytes:
@@ -210,13 +298,16 @@ def decode_block(terminal: int, tick_count: int, data: bytes) -> list[bytes]:
         return [prefix + data[1:]]
     reader = BlockReader(data)
     reader.read_bits()
-    columns = [reader.read_column(kind, [0] * tick_count) for kind in RECORD_FIELDS.values()]
+    first = {name: reader.read_value(kind) for name, kind in RECORD_FIELDS.items()}
+    lists = [reader.read_checkpoints(first["currents"], [])]
+    columns = [reader.read_column(kind, first[name], [0] * (tick_count - 1)) for name, kind in RECORD_FIELDS.items()]
     records = [dict(zip(RECORD_FIELDS, values)) for values in zip(*columns)]
-    lists = [reader.read_checkpoints(records[0]["currents"], [])]
-    is_constant = tick_count == 1 or reader.read_bits()
-    for record in records[1:]:
-        is_unchanged = is_constant or reader.read_bits()
-        lists.append(lists[-1] if is_unchanged else reader.read_checkpoints(record["currents"], lists[-1]))
+    while len(lists) < tick_count:
+        index = reader.read_bits(4) if reader.read_bits() else tick_count
+        lists += [lists[-1]] * (index - len(lists))
+        if index < tick_count:
+            lists.append(reader.read_checkpoints(records[index]["currents"], lists[-1]))
     if reader.bits:
         raise ValueError(f"a block of terminal {terminal} has bits after its last record")
-    return [prefix + pack_record(record, checkpoints) for record, checkpoints in zip(records, lists)]
+    return [prefix + pack_record(record, [pack_value(CHECKPOINT, item) for item in checkpoints])
+            for record, checkpoints in zip(records, lists)]

@@ -12,71 +12,83 @@
 
 namespace wabp {
 
-/// A Rice code with a larger quotient continues as an Exp-Golomb code.
-inline constexpr std::uint64_t kRiceEscapeQuotient = 5;
-/// Every value of an Exp-Golomb or Rice code is below 2 to this power.
+/// The buffer of a writer or a reader has this many bytes after the last coded one.
+inline constexpr std::size_t kBitStreamPaddingSize = 8;
+/// The largest `bit_count` of code_bits().
+inline constexpr int kMaxBitCount = 56;
+/// Every value of an Exp-Golomb code is below 2 to this power.
 inline constexpr int kMaxCodedWidth = 40;
 
 class BitWriter {
  public:
   static constexpr bool kIsWriter = true;
-  /// The buffer needs this many bytes after the last coded one.
-  static constexpr std::size_t kPaddingSize = 8;
 
-  explicit BitWriter(std::span<std::uint8_t> buffer) : buffer_(buffer) {}
+  explicit BitWriter(std::span<std::uint8_t> padded_buffer)
+      : data_(padded_buffer.data()), capacity_(padded_buffer.size() - kBitStreamPaddingSize) {}
 
   /// Also counts the bytes that did not fit the buffer.
-  std::size_t get_size() const { return size_ + (pending_count_ > 0 ? 1 : 0); }
+  std::size_t get_size() const { return (position_ + 7) / 8; }
   void check_condition(bool /*condition*/) {}
 
   /// `value` is below 2 to the power of `bit_count`.
   std::uint64_t code_bits(std::uint64_t value, int bit_count) {
-    pending_bits_ |= value << pending_count_;
-    pending_count_ += bit_count;
-    if (size_ + kPaddingSize <= buffer_.size()) {
-      std::memcpy(buffer_.data() + size_, &pending_bits_, kPaddingSize);
-    }
-    size_ += pending_count_ / 8;
-    pending_bits_ >>= pending_count_ & ~7;
-    pending_count_ &= 7;
+    const std::uint32_t pending_count = position_ % 8;
+    pending_bits_ |= value << pending_count;
+    std::memcpy(data_ + std::min(position_ / 8, capacity_), &pending_bits_, sizeof pending_bits_);
+    pending_bits_ >>= (pending_count + bit_count) & ~7U;
+    position_ += bit_count;
     return value;
   }
 
   std::uint64_t code_exp_golomb(std::uint64_t value, int order) {
     const std::uint64_t biased = value + (std::uint64_t{1} << order);
-    const int width = static_cast<int>(std::bit_width(biased >> 1U));
+    const int width = std::countl_zero(biased) ^ 63;
     code_bits(std::uint64_t{1} << (width - order), width - order + 1);
     code_bits(biased - (std::uint64_t{1} << width), width);
     return value;
   }
 
-  std::uint64_t code_rice(std::uint64_t value, int order) {
-    if (const std::uint64_t quotient = value >> order; quotient < kRiceEscapeQuotient) {
-      code_bits(((value - (quotient << order)) << 1U | 1U) << quotient, static_cast<int>(quotient) + 1 + order);
-    } else {
-      code_bits(0, kRiceEscapeQuotient);
-      code_exp_golomb(value - (kRiceEscapeQuotient << order), order + 1);
-    }
+  /// Takes 1 bit for 0, 5 bits for 1 to 8, and otherwise 10.
+  std::uint8_t code_byte(std::uint8_t value) {
+    const unsigned code = value <= 8 ? (value - 1U) << 2U | 1U : unsigned{value} << 2U | 3U;
+    code_bits(value == 0 ? 0 : code, 1 + 4 * int{value > 0} + 5 * int{value > 8});
     return value;
   }
 
  private:
-  std::span<std::uint8_t> buffer_;
-  std::size_t size_ = 0;
+  std::uint8_t* data_;
   std::uint64_t pending_bits_ = 0;
-  int pending_count_ = 0;
+  std::uint32_t capacity_;
+  std::uint32_t position_ = 0;
 };
 
-/// Reads untrusted bytes, and zeros after their end.
+/// Takes the role of a writer, to compare the sizes of two codes.
+struct BitCounter {
+  static constexpr bool kIsWriter = true;
+
+  std::uint64_t code_bits(std::uint64_t value, int count) {
+    bit_count += count;
+    return value;
+  }
+
+  int bit_count = 0;
+};
+
+/// Reads untrusted bytes.
 class BitReader {
  public:
   static constexpr bool kIsWriter = false;
 
-  explicit BitReader(std::span<const std::uint8_t> bytes) : bytes_(bytes) {}
+  explicit BitReader(std::span<const std::uint8_t> padded_bytes)
+      : data_(padded_bytes.data()), size_(padded_bytes.size() - kBitStreamPaddingSize) {}
 
   /// Returns whether every condition held, and the codes ended in the last byte.
-  bool is_complete() const { return is_valid_ && (position_ + 7) / 8 == bytes_.size(); }
-  void check_condition(bool condition) { is_valid_ &= condition; }
+  bool is_complete() const { return (position_ + 7) / 8 == size_; }
+  void check_condition(bool condition) {
+    if (!condition) [[unlikely]] {
+      position_ = 8 * size_ + 1;
+    }
+  }
 
   std::uint64_t code_bits(std::uint64_t /*value*/, int bit_count) {
     const std::uint64_t bits = peek_bits();
@@ -85,40 +97,45 @@ class BitReader {
   }
 
   std::uint64_t code_exp_golomb(std::uint64_t /*value*/, int order) {
-    const int width = std::min(std::countr_zero(peek_bits()) + order, kMaxCodedWidth);
+    const int zero_count = std::countr_zero(peek_bits() | std::uint64_t{1} << kMaxCodedWidth);
+    const int width = zero_count + order;
     check_condition(width < kMaxCodedWidth);
-    position_ += width - order + 1;
+    position_ += zero_count + 1;
     return (std::uint64_t{1} << width) + code_bits(0, width) - (std::uint64_t{1} << order);
   }
 
-  std::uint64_t code_rice(std::uint64_t /*value*/, int order) {
-    const std::uint64_t bits = peek_bits();
-    if (const std::uint64_t quotient = std::countr_zero(bits); quotient < kRiceEscapeQuotient) [[likely]] {
-      position_ += quotient + 1 + order;
-      return quotient << order | (bits >> (quotient + 1) & ((std::uint64_t{1} << order) - 1));
-    }
-    position_ += kRiceEscapeQuotient;
-    return code_exp_golomb(0, order + 1) + (kRiceEscapeQuotient << order);
+  std::uint8_t code_byte(std::uint8_t /*value*/) {
+    const auto bits = static_cast<unsigned>(peek_bits());
+    const unsigned is_nonzero = bits & 1U;
+    const unsigned is_long = bits >> 1U & is_nonzero;
+    position_ += 1 + 4 * is_nonzero + 5 * is_long;
+    return static_cast<std::uint8_t>(((bits >> 2U & (7U | -is_long)) + 1 - is_long) & -is_nonzero);
   }
 
  private:
-  /// Returns at least 57 bits.
   std::uint64_t peek_bits() const {
     std::uint64_t bits = 0;
-    const std::size_t offset = position_ / 8;
-    if (offset + sizeof bits <= bytes_.size()) [[likely]] {
-      std::memcpy(&bits, bytes_.data() + offset, sizeof bits);
-    } else {
-      for (std::size_t index = offset; index < bytes_.size(); ++index) {
-        bits |= std::uint64_t{bytes_[index]} << 8 * (index - offset);
-      }
+    if (position_ / 8 <= size_) [[likely]] {
+      std::memcpy(&bits, data_ + position_ / 8, sizeof bits);
     }
     return bits >> position_ % 8;
   }
 
-  std::span<const std::uint8_t> bytes_;
-  std::size_t position_ = 0;
-  bool is_valid_ = true;
+  const std::uint8_t* data_;
+  std::uint32_t size_;
+  std::uint32_t position_ = 0;
 };
+
+template <class Stream>
+bool code_flag(Stream& stream, bool value) {
+  return stream.code_bits(value ? 1 : 0, 1) != 0;
+}
+
+constexpr std::uint64_t encode_zigzag(std::int64_t value) {
+  return static_cast<std::uint64_t>(value * 2 ^ value >> 63);
+}
+constexpr std::int64_t decode_zigzag(std::uint64_t code) {
+  return static_cast<std::int64_t>(code >> 1U) ^ -static_cast<std::int64_t>(code & 1U);
+}
 
 }  // namespace wabp

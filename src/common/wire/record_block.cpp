@@ -6,7 +6,7 @@
 namespace wabp {
 namespace {
 
-static_assert(kMaxBlockTickCount <= kMaxColumnLength);
+static_assert(kMaxBlockTickCount <= kMaxSeriesLength);
 
 /// The first byte of a block that holds one record as a log does, without its terminal. Other blocks start with bit 0.
 constexpr std::uint8_t kPlainMarker = 1;
@@ -37,77 +37,94 @@ class RecordCoder {
  public:
   explicit RecordCoder(Stream& stream) : stream_(stream), columns_(stream) {}
 
-  void code_records(const Column<Record>& records) {
-    columns_.code_flag(false);
-    for_each_projection<Record>([&](auto project) {
-      using Field = std::remove_cvref_t<decltype(project(*records[0]))>;
-      if constexpr (!std::is_same_v<Field, TerminalId> && !std::is_same_v<Field, CheckpointList>) {
-        columns_.code_column(project_column(records, project));
-      }
-    });
-    code_checkpoint_list(*records[0], {});
-    const auto lists = project_column(
-        records, [](Record & record) -> auto& { return record.checkpoints; });
-    const bool is_constant = records.size() == 1 || columns_.code_flag(kIsWriter && columns_.is_constant(lists));
-    for (std::size_t index = 1; index < records.size(); ++index) {
-      if (is_constant || columns_.code_flag(kIsWriter && *lists[index] == *lists[index - 1])) {
-        columns_.assign_value(*lists[index], *lists[index - 1]);
-      } else {
-        code_checkpoint_list(*records[index], as_span(*lists[index - 1]));
-      }
+  /// A reader's first record has the default values, but for its terminal.
+  void code_records(Column<Record> records) {
+    code_flag(stream_, false);
+    for_each_column([&](auto project) { columns_.code_value(project(*records[0])); });
+    stream_ = code_checkpoints(stream_, *records[0], {});
+    if (records.size() == 1) {
+      return;
     }
+    for (Record* record : records.subspan(1)) {
+      columns_.assign_value(*record, *records[0]);
+    }
+    for_each_column([&](auto project) { columns_.code_member_changes(records, project); });
+    code_checkpoint_changes(records);
   }
 
  private:
   static constexpr bool kIsWriter = Stream::kIsWriter;
 
-  /// `previous` is the list of the preceding tick, and is empty for a block's first tick.
-  void code_checkpoint_list(Record& record, std::span<const Checkpoint> previous) {
-    auto& list = record.checkpoints;
-    const std::size_t count = stream_.code_exp_golomb(list.size(), 2);
-    stream_.check_condition(count <= kMaxCheckpoints);
-    if constexpr (!kIsWriter) {
-      list.resize(std::min(count, kMaxCheckpoints));
-    }
-    for (std::size_t index = 0; index < list.size(); ++index) {
-      if (index >= previous.size()) {
-        code_checkpoint(list[index], index == 0 ? predict_checkpoint(record.currents) : list[index - 1]);
-      } else if (columns_.code_flag(list[index] == previous[index])) {
-        columns_.assign_value(list[index], previous[index]);
-      } else {
-        // A new checkpoint moves the others to the next index.
-        code_checkpoint(list[index], previous[index == 0 ? 0 : index - 1]);
+  template <class Visitor>
+  static void for_each_column(Visitor visit) {
+    for_each_projection<Record>([&](auto project) {
+      using Field = std::remove_cvref_t<decltype(project(std::declval<Record&>()))>;
+      if constexpr (!std::is_same_v<Field, TerminalId> && !std::is_same_v<Field, CheckpointList>) {
+        visit(project);
+      }
+    });
+  }
+
+  /// Codes each list that differs from the previous tick's, after the index of its record.
+  void code_checkpoint_changes(Column<Record> records) {
+    for (std::size_t previous_index = 0, index = 1; index < records.size(); previous_index = index++) {
+      const CheckpointList& previous = records[previous_index]->checkpoints;
+      while (kIsWriter && index < records.size() && are_equal(records[index]->checkpoints, previous)) {
+        ++index;
+      }
+      index = code_flag(stream_, index < records.size()) ? stream_.code_bits(index, 4) : records.size();
+      stream_.check_condition(index > previous_index && index <= records.size());
+      index = std::clamp(index, previous_index + 1, records.size());
+      for (std::size_t unchanged = previous_index + 1; previous_index > 0 && unchanged < index; ++unchanged) {
+        columns_.assign_value(records[unchanged]->checkpoints, previous);
+      }
+      if (index < records.size()) {
+        stream_ = code_checkpoints(stream_, *records[index], as_span(previous));
       }
     }
   }
 
-  /// Codes the differences of the bytes from those of `reference`, or the bytes themselves if that is shorter.
-  template <class T>
-  void code_checkpoint(T& checkpoint, const Checkpoint& reference) {
-    if (columns_.code_flag(checkpoint == reference)) {
-      columns_.assign_value(checkpoint, reference);
-      return;
+  static bool are_equal(const CheckpointList& left, const CheckpointList& right) {
+    return left.size() == right.size() && std::memcmp(left.data(), right.data(), left.size() * sizeof(Checkpoint)) == 0;
+  }
+
+  /// `previous` is the list of the preceding tick, and is empty for a block's first tick.
+  [[gnu::noinline, gnu::flatten]] static Stream code_checkpoints(Stream stream, Record& record,
+                                                                 std::span<const Checkpoint> previous) {
+    ColumnCoder columns(stream);
+    auto& list = record.checkpoints;
+    const std::size_t count = stream.code_exp_golomb(list.size(), 2);
+    stream.check_condition(count <= kMaxCheckpoints);
+    if constexpr (!kIsWriter) {
+      list.resize(std::min(count, kMaxCheckpoints));
     }
-    using Bytes = std::array<std::uint8_t, sizeof(Checkpoint)>;
-    auto bytes = std::bit_cast<Bytes>(checkpoint);
-    const auto reference_bytes = std::bit_cast<Bytes>(reference);
-    Bytes codes{};
-    std::size_t bit_count = 0;
-    for (std::size_t index = 0; kIsWriter && index < bytes.size(); ++index) {
-      codes[index] = encode_zigzag(static_cast<std::int8_t>(bytes[index] - reference_bytes[index]));
-      bit_count += 2 * std::bit_width(codes[index] + 1U) - 1;
+    // A new checkpoint moves the others to the next index.
+    const bool is_shifted =
+        !previous.empty() && code_flag(stream, kIsWriter && list.size() > 1 && list[1] == previous.front());
+    for (std::size_t index = 0; index < list.size(); ++index) {
+      const std::size_t previous_index = is_shifted ? index - 1 : index;
+      const Checkpoint reference = previous_index < previous.size() ? previous[previous_index]
+                                   : index > 0                      ? list[index - 1]
+                                                                    : predict_checkpoint(record.currents);
+      if (code_flag(stream, kIsWriter && !columns.are_equal(list[index], reference))) {
+        columns.code_difference(list[index], reference);
+      } else {
+        columns.assign_value(list[index], reference);
+      }
     }
-    const bool is_raw = columns_.code_flag(bit_count >= 8 * bytes.size());
-    for (std::size_t index = 0; index < bytes.size(); ++index) {
-      bytes[index] = is_raw ? stream_.code_bits(bytes[index], 8)
-                            : reference_bytes[index] + decode_zigzag(stream_.code_exp_golomb(codes[index], 0));
-    }
-    columns_.assign_value(checkpoint, std::bit_cast<Checkpoint>(bytes));
+    return stream;
   }
 
   Stream& stream_;
   ColumnCoder<Stream> columns_;
 };
+
+/// Inlining keeps the state of `stream` in registers.
+template <class Stream, class Record>
+[[gnu::noinline, gnu::flatten]] Stream code_records(Stream stream, Column<Record> records) {
+  RecordCoder<Stream, Record>(stream).code_records(records);
+  return stream;
+}
 
 using PlainBuffer = std::array<std::uint8_t, sizeof(TerminalId) + kMaxBlockSize - sizeof kPlainMarker>;
 
@@ -134,9 +151,8 @@ bool decode_plain_record(const RecordBlock& block, TerminalRecord& record) {
 }  // namespace
 
 std::optional<RecordBlock> encode_block(std::span<const TerminalRecord* const> records, std::size_t max_size) {
-  std::array<std::uint8_t, kMaxBlockSize + BitWriter::kPaddingSize> buffer;
-  BitWriter writer(buffer);
-  RecordCoder<BitWriter, const TerminalRecord>(writer).code_records({records.begin(), records.end()});
+  std::array<std::uint8_t, kMaxBlockSize + kBitStreamPaddingSize> buffer;
+  const BitWriter writer = code_records(BitWriter(buffer), records);
   RecordBlock block{.terminal = records.front()->terminal, .tick_count = static_cast<std::uint8_t>(records.size())};
   if (writer.get_size() <= max_size) {
     block.bytes.assign(buffer.begin(), buffer.begin() + writer.get_size());
@@ -158,13 +174,14 @@ bool decode_block(const RecordBlock& block, std::span<TerminalRecord* const> rec
   if (block.bytes.front() % 2 != 0) {
     return block.bytes.front() == kPlainMarker && records.size() == 1 && decode_plain_record(block, *records.front());
   }
-  BitReader reader(as_span(block.bytes));
-  RecordCoder<BitReader, TerminalRecord>(reader).code_records({records.begin(), records.end()});
-  for (TerminalRecord* record : records) {
-    record->terminal = block.terminal;
-    reader.check_condition(is_storable(*record));
-  }
-  return reader.is_complete();
+  std::array<std::uint8_t, kMaxBlockSize + kBitStreamPaddingSize> buffer;
+  std::fill_n(std::ranges::copy(as_span(block.bytes), buffer.begin()).out, kBitStreamPaddingSize, 0);
+  static const TerminalRecord kDefaultRecord;
+  *records.front() = kDefaultRecord;
+  records.front()->terminal = block.terminal;
+  const BitReader reader({buffer.data(), block.bytes.size() + kBitStreamPaddingSize});
+  return code_records(reader, records).is_complete() &&
+         std::ranges::all_of(records, [](const TerminalRecord* record) { return is_storable(*record); });
 }
 
 std::optional<TerminalRecord> decode_record(const RecordBlock& block) {
@@ -172,7 +189,7 @@ std::optional<TerminalRecord> decode_record(const RecordBlock& block) {
     return std::nullopt;
   }
   StaticVector<TerminalRecord, kMaxBlockTickCount> records(block.tick_count);
-  Column<TerminalRecord> column;
+  StaticVector<TerminalRecord*, kMaxBlockTickCount> column;
   std::ranges::transform(records, std::back_inserter(column), [](TerminalRecord& record) { return &record; });
   return decode_block(block, as_span(column)) ? std::optional(records[block.tick_count - 1 - block.tick_offset])
                                               : std::nullopt;
