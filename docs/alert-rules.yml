@@ -52,3 +52,8 @@ groups:
         for: 10s
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.substation }}: {{ $labels.alarm }}; see docs/runbook.md"}
+      - alert: WabpDiskFillsWithinADay
+        expr: predict_linear(wabp_disk_free_bytes[1h], 86400) < 0
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "The disk of {{ $labels.node }} will be full within a day"}

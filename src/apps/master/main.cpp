@@ -1,6 +1,7 @@
 #include "apps/master/watchdog_process.hpp"
 #include "node/master/master.hpp"
 #include "operations/admin/admin_service.hpp"
+#include "operations/events/master_event_log.hpp"
 #include "platform/catalog/catalog.hpp"
 #include "platform/config/config_file.hpp"
 #include "platform/runtime/clock.hpp"
@@ -18,9 +19,12 @@ void serve_master(const DaemonOptions& options) {
   const MasterDaemonConfig config = read_master_config(options.config_file);
   const KeyRing keys = read_peer_keys(config.runtime);
   WatchdogProcess watchdog(config, keys, options.command_line);
+  EventFeed event_feed(MasterEventLog::kFeedCapacity, read_system_time());
+  event_feed.prefault_pages();
   const std::unique_ptr<LogService> log =
       open_log_service(config.master, config.runtime.data_directory, config.runtime.replication_mbit_s,
-                       make_log_catalog(make_catalog(config), config.runtime.data_directory));
+                       make_log_catalog(make_catalog(config), config.runtime.data_directory),
+                       {&event_feed, config.runtime.min_free_disk_mib});
   UdpTransport transport(config.runtime, kSocketOptions);
   Master master(config.master, keys, transport, *log, SystemClock().read_clock());
   master.attach_watchdog(watchdog.get_page());
@@ -32,7 +36,7 @@ void serve_master(const DaemonOptions& options) {
         status.alarms.raise_if(Alarm::watchdog_failed, watchdog.has_failed());
       },
       [&](const SignedOrder& order) { return master.submit_order(order); },
-      [&](const RejectedOrderEntry& entry) { master.copy_rejection(entry); });
+      [&](const RejectedOrderEntry& entry) { master.copy_rejection(entry); }, &event_feed);
   run_node(master, transport, admin, config.runtime, /*prefers_busy_polling=*/true);
   watchdog.report_exit();
   master.flush_coverage();

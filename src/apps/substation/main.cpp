@@ -2,6 +2,7 @@
 #include "node/substation/substation.hpp"
 #include "operations/admin/admin_service.hpp"
 #include "operations/admin/http_server.hpp"
+#include "operations/events/substation_event_log.hpp"
 #include "platform/adapters/equipment.hpp"
 #include "platform/catalog/catalog.hpp"
 #include "platform/config/config_file.hpp"
@@ -108,6 +109,7 @@ void serve_substation(const DaemonOptions& options) {
   const Equipment equipment = open_equipment(config);
   const std::shared_ptr<GooseTripDriver>& publisher = equipment.goose_publisher;
   RecordingSource source(*equipment.measurement_source, config.substation);
+  SubstationEventLog event_log(config);
   std::optional<SubstationSnapshot> snapshot;
   std::optional<ReplacementClient> client;
   if (options.is_replacement) {
@@ -115,8 +117,9 @@ void serve_substation(const DaemonOptions& options) {
     snapshot = take_over_node(config, equipment, source, client.emplace(config.runtime.listen_address));
   }
   // A replacement that is still waiting must not compete with the running process for the directory's lock.
-  const std::unique_ptr<LogService> log = open_log_service(
-      config.substation, config.runtime.data_directory, /*waits_for_lock=*/options.is_replacement, std::move(catalog));
+  const std::unique_ptr<LogService> log =
+      open_log_service(config.substation, config.runtime.data_directory, /*waits_for_lock=*/options.is_replacement,
+                       std::move(catalog), {&event_log.get_feed(), config.runtime.min_free_disk_mib});
   UdpTransport transport(std::move(addresses), kSocketOptions);
   const SubstationConfig measured_config = apply_phase_rotation(config);
   Substation substation(measured_config, keys, transport, *log, source, *equipment.breaker_driver,
@@ -152,6 +155,7 @@ void serve_substation(const DaemonOptions& options) {
               client->confirm_takeover();
             }
           },
+      .on_iteration = [&] { event_log.set_alarms(substation.get_reported_alarms()); },
       .is_finished =
           [&] { return is_replaced = listener->poll_replacement() && substation.is_replaceable() && is_log_synced(); }};
   const auto transfer_node = [&] {

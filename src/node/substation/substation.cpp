@@ -138,11 +138,13 @@ void Substation::on_timer(const ClockReading& clock, Timestamp drained_until) {
   }
   if (clock.monotonic >= next_heartbeat_monotonic_) {
     next_heartbeat_monotonic_ = clock.monotonic + kHeartbeatInterval;
+    reported_alarms_ = {};
     for (const auto& member : members_) {
       SubstationStatus status;
       fill_station_status(status);
       member->add_status(status);
       member->send_heartbeats(status.alarms, now_);
+      reported_alarms_.bits |= status.alarms.bits;
     }
     log_epoch();
   }

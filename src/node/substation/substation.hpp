@@ -23,6 +23,8 @@ class Substation final : public Node {
 
   /// Describes the state at the latest event.
   void fill_status(SubstationStatus& status) const;
+  /// Returns the alarms of the latest heartbeats.
+  AlarmSet get_reported_alarms() const { return reported_alarms_; }
 
   /// False while a window may be open or a breaker-failure timer may run; a snapshot holds neither.
   bool is_replaceable() const;
@@ -62,6 +64,7 @@ class Substation final : public Node {
   /// Whether the latest EpochEntry has an epoch.
   std::optional<bool> has_logged_epoch_;
   Duration next_heartbeat_monotonic_{};
+  AlarmSet reported_alarms_;
 };
 
 }  // namespace wabp

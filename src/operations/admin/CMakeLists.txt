@@ -1,5 +1,6 @@
-wabp_add_library(admin wabp_config wabp_history wabp_page wabp_runtime)
+wabp_add_library(admin wabp_config wabp_events wabp_history wabp_page wabp_runtime)
 foreach(file_name grid_map.js monitor.js)
   wabp_embed_text(wabp_admin ${PROJECT_SOURCE_DIR}/web/${file_name})
 endforeach()
+target_compile_definitions(wabp_admin PRIVATE WABP_VERSION="${PROJECT_VERSION}")
 wabp_optimize_for_size(wabp_admin)

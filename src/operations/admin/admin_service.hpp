@@ -8,15 +8,17 @@
 #include "operations/admin/order_gateway.hpp"
 #include "platform/config/daemon_config.hpp"
 #include "platform/runtime/pollable.hpp"
+#include "protocol/replication/event_feed.hpp"
 
 namespace wabp {
 
-/// Starts the node's HTTP API. The returned objects join the node's event loop, from which they call the functions.
-/// `config` and `log_service` must outlive it. Throws InputError.
+/// Starts the node's HTTP API and, with `event_feed`, its event log. The returned objects join the node's event loop,
+/// from which they call the functions. `config`, `log_service` and `event_feed` must outlive them. Throws InputError.
 std::vector<std::shared_ptr<Pollable>> start_admin_service(const MasterDaemonConfig& config, LogService& log_service,
                                                            std::function<void(MasterStatus&)> fill_status,
                                                            OrderGateway::SubmitFunction submit_order,
-                                                           RejectionLimiter::CopyFunction copy_rejection = {});
+                                                           RejectionLimiter::CopyFunction copy_rejection = {},
+                                                           EventFeed* event_feed = nullptr);
 
 /// Requires `config.admin`. See HttpServer for `waits_for_address`.
 std::shared_ptr<Pollable> start_admin_service(const SubstationDaemonConfig& config,

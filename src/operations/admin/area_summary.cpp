@@ -171,7 +171,7 @@ std::string_view classify_area(const OrderedJson& summary, bool ignores_inhibiti
   // These alarms take away neither a zone's protection nor any redundancy.
   const bool has_only_warnings = std::ranges::all_of(summary["alarms"], [&](const OrderedJson& row) {
     const auto alarm = parse_enum<Alarm>(row.at("alarm").get<std::string>());
-    return alarm == Alarm::clock_unsynchronized || alarm == Alarm::clock_offset ||
+    return alarm == Alarm::clock_unsynchronized || alarm == Alarm::clock_offset || alarm == Alarm::disk_low ||
            (ignores_inhibitions && (alarm == Alarm::operator_block || alarm == Alarm::shadow_mode));
   });
   // The alarms of a master that did not answer are unknown.

@@ -5,6 +5,7 @@
 #include "operations/admin/node_admin.hpp"
 #include "operations/admin/page_route.hpp"
 #include "operations/admin/status_json.hpp"
+#include "operations/events/master_event_log.hpp"
 #include "platform/catalog/catalog.hpp"
 
 namespace wabp {
@@ -19,12 +20,30 @@ struct SharedProgress {
   std::atomic<Tick> extended_entry_end;
 };
 
+/// Tells the control room what a master does.
+class EventPublisher {
+ public:
+  EventPublisher(std::shared_ptr<const AreaCatalog> catalog, EventFeed& feed)
+      : catalog_(std::move(catalog)), event_log_(*catalog_, feed, read_monotonic_time()) {}
+
+  void publish_events(const MasterStatus& status) {
+    const Duration now = read_monotonic_time();
+    event_log_.log_entries(now);
+    event_log_.log_alarms(status, now);
+  }
+
+ private:
+  std::shared_ptr<const AreaCatalog> catalog_;
+  MasterEventLog event_log_;
+};
+
 }  // namespace
 
 std::vector<std::shared_ptr<Pollable>> start_admin_service(const MasterDaemonConfig& config, LogService& log_service,
                                                            std::function<void(MasterStatus&)> fill_status,
                                                            OrderGateway::SubmitFunction submit_order,
-                                                           RejectionLimiter::CopyFunction copy_rejection) {
+                                                           RejectionLimiter::CopyFunction copy_rejection,
+                                                           EventFeed* event_feed) {
   const auto catalog = std::make_shared<const AreaCatalog>(config);
   // The history routes run on the thread that may block, which is not the sampler's reader.
   const auto progress = std::make_shared<SharedProgress>();
@@ -73,8 +92,14 @@ std::vector<std::shared_ptr<Pollable>> start_admin_service(const MasterDaemonCon
                            .has_own_thread = true};
     return routes;
   };
+  const auto publisher = event_feed != nullptr ? std::make_shared<EventPublisher>(catalog, *event_feed) : nullptr;
+  const auto on_sample = [publisher](const MasterStatus& status) {
+    if (publisher) {
+      publisher->publish_events(status);
+    }
+  };
   return {gateway, std::make_shared<NodeAdmin<MasterStatus>>(config.admin, config.runtime.data_directory, sample_status,
-                                                             make_routes)};
+                                                             make_routes, on_sample)};
 }
 
 }  // namespace wabp

@@ -73,6 +73,7 @@ class MetricSet {
 
 template <class Status>
 void add_node_metrics(MetricSet& metrics, const Status& status, Epoch epoch) {
+  metrics.add_family("build_info", "The running release.").add_value(1, {{"version", WABP_VERSION}});
   metrics.add_family("alarm", "1 while the alarm is raised.");
   for_each_enumerator<Alarm>([&](Alarm alarm) {
     metrics.add_value(status.alarms.contains(alarm), {{"alarm", std::string(get_name(alarm))}});
@@ -101,6 +102,10 @@ void add_node_metrics(MetricSet& metrics, const Status& status, Epoch epoch) {
   metrics.add_family("log_unsynced_entries", "Entries that wait for the disk.")
       .add_value(log.appended_count - log.synced_count);
   metrics.add_family("log_dropped_entries_total", "Entries lost to a full queue.").add_value(log.dropped_count);
+  metrics.add_family("disk_free_bytes", "Space left for the node in the file system of its data directory.");
+  if (log.free_disk_bytes >= 0) {
+    metrics.add_value(log.free_disk_bytes);
+  }
 }
 
 void add_substation_links(MetricSet& metrics, const AreaCatalog& catalog, const MasterStatus& status) {

@@ -1,6 +1,6 @@
 #include "operations/admin/order_gateway.hpp"
 
-#include <spdlog/spdlog.h>
+#include <fmt/core.h>
 #include <nlohmann/json.hpp>
 #include <thread>
 
@@ -50,17 +50,8 @@ HttpResponse OrderGateway::handle_request(const HttpRequest& request) {
     submissions.push_back({signed_order, request.client_host, verify_order(signed_order, operators_)});
   } while (!decoder.is_at_end());
   submissions = submit_and_wait(submissions);
-  bool has_inhibition = false;
-  for (const Submission& submission : submissions) {
-    const OperatorOrder& order = submission.signed_order.order;
-    has_inhibition |= is_inhibiting(order.action);
-    if (submission.is_logged) {
-      spdlog::info("order {} (scope {}, target {}) from operator {:?}: {}", get_name(order.action),
-                   get_name(order.scope), order.target,
-                   std::string_view(order.operator_name.data(), order.operator_name.size()),
-                   get_name(submission.result));
-    }
-  }
+  const bool has_inhibition = std::ranges::any_of(
+      submissions, [](const Submission& item) { return is_inhibiting(item.signed_order.order.action); });
   const Submission& submission = *std::find_if(submissions.begin(), submissions.end() - 1, [](const Submission& item) {
     return item.result != OrderResult::accepted;
   });

@@ -17,8 +17,9 @@ std::shared_ptr<Pollable> start_admin_service(const SubstationDaemonConfig& conf
         [&](const HttpRequest&) { return make_metrics_response(config.substation, sampler.get_current_status()); }};
     return routes;
   };
-  return std::make_shared<NodeAdmin<SubstationStatus>>(config.admin.value(), config.runtime.data_directory,
-                                                       std::move(fill_status), make_routes, waits_for_address);
+  return std::make_shared<NodeAdmin<SubstationStatus>>(
+      config.admin.value(), config.runtime.data_directory, std::move(fill_status), make_routes,
+      [](const SubstationStatus&) {}, waits_for_address);
 }
 
 }  // namespace wabp

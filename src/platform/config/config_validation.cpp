@@ -179,6 +179,7 @@ void validate_runtime(const RuntimeConfig& runtime, const NodeSet& required_peer
                                                 "expected 0 to 99");
   location["cpu_index"].check_condition(runtime.cpu_index.value_or(0) >= 0, "must not be negative");
   location["replication_mbit_s"].check_condition(runtime.replication_mbit_s.value_or(2) >= 2, "expected at least 2");
+  location["min_free_disk_mib"].check_condition(runtime.min_free_disk_mib.value_or(0) >= 0, "must not be negative");
   const NodeSet peers = location["peers"].collect_unique_ids(runtime.peers);
   location["peers"].for_each_element(runtime.peers, [&](const PeerAddress& peer, const TomlLocation& element) {
     validate_address(peer.address, element["address"]);

@@ -46,10 +46,12 @@ struct RuntimeConfig {
   std::optional<std::string> plan_id;
   /// On the second network.
   std::optional<std::string> listen_address_b;
+  /// Less free space raises Alarm::disk_low. By default 1 GiB, or a tenth of a smaller file system than 10 GiB.
+  std::optional<double> min_free_disk_mib;
 };
 BOOST_DESCRIBE_STRUCT(RuntimeConfig, (),
                       (listen_address, listen_address_b, peers, data_directory, key_file, polling, realtime_priority,
-                       cpu_index, replication_mbit_s, receive_ring, plan_id))
+                       cpu_index, replication_mbit_s, receive_ring, plan_id, min_free_disk_mib))
 
 inline NetworkIndex count_networks(const RuntimeConfig& runtime) { return runtime.listen_address_b ? 2 : 1; }
 

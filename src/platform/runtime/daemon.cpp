@@ -112,6 +112,7 @@ void run_node(Node& node, UdpTransport& transport, std::vector<std::shared_ptr<P
   release_parent();
   while (!is_stop_requested() && !callbacks.is_finished()) {
     loop.run_iteration();
+    callbacks.on_iteration();
   }
 }
 

@@ -36,7 +36,8 @@ bool is_stop_requested();
 struct NodeCallbacks {
   /// Called after the last step of the start that can fail.
   std::function<void()> on_start = [] {};
-  /// Called between two iterations of the event loop.
+  /// Both are called between two iterations of the event loop.
+  std::function<void()> on_iteration = [] {};
   std::function<bool()> is_finished = [] { return false; };
 };
 

@@ -31,6 +31,14 @@ constexpr Duration kStartTimeout = 400ms;
 /// An idle worker still checks its files at this interval.
 constexpr Duration kMaxIdleTime = 1s;
 
+/// `was_low` adds hysteresis, because a write-ahead log grows and shrinks.
+bool is_space_low(const std::filesystem::space_info& space, std::optional<double> min_free_mib, bool was_low) {
+  constexpr double kBytesPerMib = 1 << 20;
+  const double threshold_mib =
+      min_free_mib.value_or(std::min(1024.0, static_cast<double>(space.capacity) / kBytesPerMib / 10));
+  return static_cast<double>(space.available) / kBytesPerMib < threshold_mib * (was_low ? 1.1 : 1);
+}
+
 Incarnation draw_incarnation() {
   std::random_device device;
   return Incarnation{std::uniform_int_distribution<std::uint64_t>()(device)};
@@ -92,8 +100,10 @@ class LockedLogStore final : public SqliteLogStore {
 
 class ThreadedLogService final : public QueuedLogService {
  public:
-  ThreadedLogService(const LogRole& role, const std::filesystem::path& data_directory, bool waits_for_lock = false)
+  ThreadedLogService(const LogRole& role, const std::filesystem::path& data_directory,
+                     std::optional<double> min_free_disk_mib, bool waits_for_lock = false)
       : QueuedLogService(role),
+        min_free_disk_mib_(min_free_disk_mib),
         lock_timeout_(waits_for_lock ? kReplacementLockTimeout : kLockTimeout),
         lock_(data_directory),
         store_(lock_, data_directory,
@@ -155,11 +165,25 @@ class ThreadedLogService final : public QueuedLogService {
     ::pthread_setschedparam(::pthread_self(), SCHED_BATCH, &parameters);
     get_channel().operation_number = std::numeric_limits<std::uint64_t>::max();
     is_directory_in_use_.set_value(is_locked_elsewhere());
-    while (!is_stopping_) {
+    for (Timestamp next_space_check_at; !is_stopping_;) {
       const Timestamp now{read_monotonic_time()};
+      if (now >= next_space_check_at) {
+        next_space_check_at = now + kMaxIdleTime;
+        check_disk_space();
+      }
       wait_until(std::min(worker_.run_step(now), now + kMaxIdleTime).time_since_epoch());
     }
     worker_.flush_entries();
+  }
+
+  void check_disk_space() {
+    LogChannel& channel = get_channel();
+    std::error_code error;
+    const std::filesystem::space_info space = std::filesystem::space(lock_.get_directory(), error);
+    // A file system without a size limit reports a capacity of 0.
+    const bool is_known = !error && space.capacity > 0;
+    channel.free_disk_bytes = is_known ? static_cast<std::int64_t>(space.available) : -1;
+    channel.is_disk_low = is_known && is_space_low(space, min_free_disk_mib_, channel.is_disk_low);
   }
 
   bool is_locked_elsewhere() {
@@ -184,6 +208,7 @@ class ThreadedLogService final : public QueuedLogService {
     }
   }
 
+  std::optional<double> min_free_disk_mib_;
   Duration lock_timeout_;
   FileDescriptor exit_marker_;
   DirectoryLock lock_;
@@ -198,17 +223,20 @@ class ThreadedLogService final : public QueuedLogService {
 }  // namespace
 
 std::unique_ptr<LogService> open_log_service(const MasterConfig& config, const std::filesystem::path& data_directory,
-                                             std::optional<double> replication_mbit_s, LogCatalog catalog) {
+                                             std::optional<double> replication_mbit_s, LogCatalog catalog,
+                                             const LogMonitoring& monitoring) {
   LogRole role = make_log_role(config, std::move(catalog));
   role.replication_mbit_s = replication_mbit_s.value_or(role.replication_mbit_s);
-  return std::make_unique<ThreadedLogService>(role, data_directory);
+  role.event_feed = monitoring.event_feed;
+  return std::make_unique<ThreadedLogService>(role, data_directory, monitoring.min_free_disk_mib);
 }
 
 std::unique_ptr<LogService> open_log_service(const SubstationConfig& config,
                                              const std::filesystem::path& data_directory, bool waits_for_lock,
-                                             LogCatalog catalog) {
-  return std::make_unique<ThreadedLogService>(make_log_role(config, std::move(catalog)), data_directory,
-                                              waits_for_lock);
+                                             LogCatalog catalog, const LogMonitoring& monitoring) {
+  LogRole role = make_log_role(config, std::move(catalog));
+  role.event_feed = monitoring.event_feed;
+  return std::make_unique<ThreadedLogService>(role, data_directory, monitoring.min_free_disk_mib, waits_for_lock);
 }
 
 }  // namespace wabp

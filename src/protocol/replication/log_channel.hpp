@@ -65,6 +65,8 @@ struct LogChannel {
   std::atomic<std::uint64_t> operation_number = 0;
   /// See LogStatus.
   std::atomic<Tick> previous_coverage_end = Tick::max();
+  std::atomic<std::int64_t> free_disk_bytes = -1;
+  std::atomic<bool> is_disk_low = false;
   std::atomic<bool> is_disk_failed = false;
   std::atomic<bool> is_history_complete = false;
   /// The text of a ForeignLogError, which is written once, before `is_log_foreign` is set.

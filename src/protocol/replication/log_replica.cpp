@@ -88,7 +88,7 @@ void LogReplica::start_commit(const EntryList& local_entries, Timestamp now) {
       LogAppender(store_, state_).append_entry(encode_entry(part));
     }
   }
-  append_entries(local_entries, /*is_from_substation=*/false);
+  append_entries(local_entries, std::nullopt);
   record_coverage_end(local_entries);
   for (const auto& [source, batch] : received_batches_) {
     merge_batch(source, batch);
@@ -96,6 +96,9 @@ void LogReplica::start_commit(const EntryList& local_entries, Timestamp now) {
   received_batches_.clear();
   for (const OutcomeEntry& outcome : outcome_resolver_.take_late_outcomes(store_)) {
     LogAppender(store_, state_).append_entry(encode_entry(outcome));
+    if (role_.event_feed != nullptr) {
+      role_.event_feed->add_merged_entry(outcome);
+    }
   }
   is_state_changed_ = false;
   store_.start_commit(state_, now);
@@ -170,7 +173,8 @@ void LogReplica::send_due_confirmation(NodeId peer, Timestamp now) {
   }
 }
 
-void LogReplica::append_entries(const EntryList& entries, bool is_from_substation) {
+void LogReplica::append_entries(const EntryList& entries, std::optional<NodeId> source) {
+  const bool is_from_substation = source && source != role_.peer_master;
   LogAppender appender(store_, state_);
   entries.for_each_entry([&](ByteSpan entry_bytes) {
     if (is_from_substation && is_setting_entry(entry_bytes)) {
@@ -179,6 +183,9 @@ void LogReplica::append_entries(const EntryList& entries, bool is_from_substatio
       }
     } else if (const LogEntry* entry = appender.append_entry(entry_bytes)) {
       on_entry_appended(*entry);
+      if (source && role_.event_feed != nullptr) {
+        role_.event_feed->add_merged_entry(*entry);
+      }
       if (audit_recovery_.has_missing_order()) {
         audit_recovery_.on_entry_appended(compute_log_hash(entry_bytes));
       }
@@ -216,7 +223,7 @@ void LogReplica::on_entry_appended(const LogEntry& entry) {
 
 void LogReplica::merge_batch(NodeId source, const LogBatch& batch) {
   const LogPosition start = state_.end;
-  append_entries(batch.entries, source != role_.peer_master);
+  append_entries(batch.entries, source);
   state_.merged_positions[source] = batch.header.end;
   if (source == role_.peer_master) {
     const Incarnation incarnation = batch.header.source_incarnation;

@@ -46,7 +46,8 @@ class LogReplica {
   void on_message(NodeId sender, const LogSolicitation& solicitation, Timestamp now);
   void on_message(NodeId sender, const LogConfirmation& confirmation, Timestamp now);
   void send_due_confirmation(NodeId peer, Timestamp now);
-  void append_entries(const EntryList& entries, bool is_from_substation);
+  /// `source` is nullopt for the node's own entries.
+  void append_entries(const EntryList& entries, std::optional<NodeId> source);
   void record_coverage_end(const EntryList& local_entries);
   void on_entry_appended(const LogEntry& entry);
   void merge_batch(NodeId source, const LogBatch& batch);

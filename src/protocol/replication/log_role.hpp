@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "common/core/config.hpp"
+#include "protocol/replication/event_feed.hpp"
 #include "protocol/replication/log_catalog.hpp"
 
 namespace wabp {
@@ -52,6 +53,8 @@ struct LogRole {
   std::size_t message_queue_capacity = 0;
   double replication_mbit_s = kDefaultReplicationMbitS;
   LogCatalog catalog;
+  /// If set, it must outlive the log service.
+  EventFeed* event_feed = nullptr;
 };
 
 LogRole make_log_role(const MasterConfig& config, LogCatalog catalog = {});

@@ -30,6 +30,9 @@ struct LogStatus {
   /// new or salvaged log, for a copy of the peer's, and until the log has the audit entries that
   /// the earlier process stored only at substations.
   Tick previous_coverage_end = Tick::max();
+  /// What the node may still write to the file system of its data directory; negative while that is unknown.
+  std::int64_t free_disk_bytes = -1;
+  bool is_disk_low = false;
 
   /// Changes whenever the log may have lost an entry that was passed to append_entry().
   std::uint64_t get_loss_count() const { return dropped_count + corruption_count; }

@@ -18,10 +18,14 @@ constexpr Duration kMaxTimeStep = 100ms;
 QueuedLogService::QueuedLogService(const LogRole& role)
     : channel_(role),
       is_master_(role.peer_master.has_value()),
+      event_feed_(role.event_feed),
       catalog_hash_(role.catalog.parts.empty() ? std::nullopt : std::optional(role.catalog.parts[0].hash)),
       send_interval_(std::chrono::round<Duration>(8.0us * kMaxDatagramSize / role.replication_mbit_s)) {}
 
 void QueuedLogService::append_entry(const LogEntry& entry) {
+  if (event_feed_ != nullptr) {
+    event_feed_->add_own_entry(entry);
+  }
   // Traces are diagnostic data, so half of the queue is reserved for the others.
   if (std::holds_alternative<TraceEntry>(entry) && channel_.appended_entries.is_half_full()) {
     return;
@@ -91,7 +95,9 @@ LogStatus QueuedLogService::get_status() const {
           .is_history_complete = !is_master_ || channel_.is_history_complete,
           .is_replay_complete = is_replay_complete_,
           .corruption_count = channel_.observed_corruption_count,
-          .previous_coverage_end = channel_.previous_coverage_end};
+          .previous_coverage_end = channel_.previous_coverage_end,
+          .free_disk_bytes = channel_.free_disk_bytes,
+          .is_disk_low = channel_.is_disk_low};
 }
 
 const LogEntry* QueuedLogService::read_replayed_entry() {

@@ -32,6 +32,7 @@ class QueuedLogService : public virtual LogService {
 
   LogChannel channel_;
   bool is_master_;
+  EventFeed* event_feed_;
   /// Set until the catalog's use is recorded.
   std::optional<CatalogHash> catalog_hash_;
   Duration send_interval_;

@@ -49,6 +49,18 @@ TEST_F(Operation, OrdersTakeEffectOnARunningAreaAndAreAudited) {
   EXPECT_THAT(query_run({"explain", trip["id"]})["rule"].dump(), HasSubstr(R"("operates":true)"));
   run_program({"wabp", "explain", trip["id"], get_path("run"), "--comtrade", get_path("trip")});
   EXPECT_THAT(directory.read_file("trip.cfg"), HasSubstr("IA magnitude"));
+
+  const auto expect_line = [&](const std::string& node, const std::string& expected) {
+    const std::string file = "run/nodes/" + node + "/output.log";
+    EXPECT_TRUE(wait_until([&] { return directory.read_file(file).find(expected) != std::string::npos; })) << expected;
+  };
+  expect_line(trip["master"], "trip on_time zone=" + trip["zone"].dump());
+  expect_line(trip["master"], "order block area=0 scope=breaker target=" + trip["breakers"][0].dump());
+  expect_line(trip["master"], "trip inhibited");
+  expect_line(trip["master"], "rejected_order shadow_off");
+  expect_line(trip["executed_substations"][0], "command executed zone=" + trip["zone"].dump());
+  expect_line(trip["executed_substations"][0], "order shadow_on");
+  expect_line(trip["executed_substations"][0], "alarm shadow_mode raised");
   launcher.send_signal(SIGTERM);
   launcher.wait_for_exit();
 }

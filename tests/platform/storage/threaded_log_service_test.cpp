@@ -4,6 +4,7 @@
 #include "common/core/errors.hpp"
 #include "platform/runtime/file_descriptor.hpp"
 #include "platform/storage/threaded_log_fixture.hpp"
+#include "protocol/replication/log_alarms.hpp"
 
 namespace wabp {
 namespace {
@@ -78,6 +79,41 @@ TEST_F(ThreadedLog, StallAtStartUpRaisesTheAlarmAndLosesNothing) {
   lock_holder.execute_sql("ROLLBACK");
   ASSERT_TRUE(run_until_synced());
   EXPECT_TRUE(read_log(get_directory(kPrimary)).entries == entries);
+}
+
+TEST_F(ThreadedLog, FreeSpaceBelowTheThresholdIsLow) {
+  for (const double threshold_mib : {0.0, 1e12}) {
+    get_service(kPrimary).reset();
+    get_service(kPrimary) = open_log_service(make_log_master(kPrimary), get_directory(kPrimary), std::nullopt, {},
+                                             {.min_free_disk_mib = threshold_mib});
+    append_decisions(1);
+    ASSERT_TRUE(run_until_synced());
+    EXPECT_GT(get_status(kPrimary).free_disk_bytes, 0);
+    EXPECT_EQ(get_log_alarms(get_status(kPrimary)).contains(Alarm::disk_low), threshold_mib > 0);
+  }
+}
+
+TEST_F(ThreadedLog, EventFeedHasOwnEntriesDuringAStallAndMergedOnesAfterIt) {
+  write_log(get_directory(kPrimary), {});
+  write_log(get_directory(kStandby), {.entries = {make_decision_entry(kStandby, 1)}});
+  SqliteDatabase lock_holder(get_directory(kPrimary) / "log.sqlite", AccessMode::read_write);
+  lock_holder.execute_sql("BEGIN IMMEDIATE");
+  EventFeed feed(4096, Timestamp{});
+  std::vector<NodeId> masters;
+  const auto count_events = [&] {
+    feed.read_entries(
+        [&](const LogEntry& entry, ByteSpan) { masters.push_back(std::get<DecisionEntry>(entry).master); });
+    return masters.size();
+  };
+  get_service(kPrimary) =
+      open_log_service(make_log_master(kPrimary), get_directory(kPrimary), std::nullopt, {}, {&feed});
+  get_service(kPrimary)->append_entry(make_decision_entry(kPrimary, 1));
+  EXPECT_EQ(count_events(), 1);
+  lock_holder.execute_sql("ROLLBACK");
+  start_master(kStandby);
+  EXPECT_TRUE(run_until([&] { return count_events() == 2; }));
+  get_service(kPrimary).reset();
+  EXPECT_EQ(masters, (std::vector{kPrimary, kStandby}));
 }
 
 TEST_F(ThreadedLog, WriteErrorsRaiseTheAlarmAndLoseNothing) {

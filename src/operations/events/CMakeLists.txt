@@ -1,0 +1,2 @@
+wabp_add_library(events wabp_history wabp_runtime)
+wabp_optimize_for_size(wabp_events)

@@ -1,0 +1,51 @@
+#pragma once
+
+#include "operations/history/decision_record.hpp"
+
+namespace wabp {
+
+struct FaultEvent {
+  Window window;
+  /// The result of summarize_fault().
+  OrderedJson summary;
+};
+
+/// Turns a master's entries, as they arrive, into the rows that `wabp decisions` will list.
+class FaultTracker {
+ public:
+  /// The time for which a row that is no success waits for entries that would change it.
+  static constexpr Duration kSettlingTime = 300ms;
+  static constexpr std::size_t kMaxWindowCount = 4096;
+
+  /// `catalog` must outlive the tracker.
+  explicit FaultTracker(const AreaCatalog& catalog)
+      : catalog_(catalog), grouper_(catalog.get_area().timing.window_length) {}
+
+  /// `entry` must have a window, and `bytes` is its encoding. `now` is a monotonic time.
+  void add_entry(const LogEntry& entry, ByteSpan bytes, Duration now);
+
+  /// Returns the rows that are new, or whose outcome has changed, oldest first.
+  std::vector<FaultEvent> take_events(Duration now);
+
+ private:
+  struct TrackedWindow {
+    FaultHistory history;
+    Duration settles_at{};
+    /// Empty until a row with this window has been reported.
+    std::string reported_outcome;
+  };
+
+  /// Returns the row that contains the entries of `window`.
+  FaultHistory find_row(const Window& window) const;
+  /// Returns false if the row of `window` has yet to settle.
+  bool report_row(const Window& window, Duration now, std::vector<FaultEvent>& events);
+
+  const AreaCatalog& catalog_;
+  FaultGrouper grouper_;
+  std::map<Window, TrackedWindow> windows_;
+  /// The keys of `windows_` in the order of their arrival.
+  std::deque<Window> arrivals_;
+  std::set<Window> changed_windows_;
+};
+
+}  // namespace wabp

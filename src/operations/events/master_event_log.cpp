@@ -1,0 +1,101 @@
+#include "operations/events/master_event_log.hpp"
+
+#include <arpa/inet.h>
+#include <spdlog/spdlog.h>
+
+#include "operations/events/event_text.hpp"
+#include "operations/history/audit_trail.hpp"
+#include "operations/history/text_formats.hpp"
+
+namespace wabp {
+namespace {
+
+std::string format_fault_value(const OrderedJson& value) {
+  if (value.is_array()) {
+    return quote_text(fmt::to_string(fmt::join(value.get<std::vector<std::string>>(), ", ")));
+  }
+  return value.is_string() ? quote_text(value.get<std::string>()) : fmt::format("{:.1f}", value.get<double>());
+}
+
+void log_fault(const FaultEvent& event) {
+  const OrderedJson& summary = event.summary;
+  const std::string outcome = summary["outcome"];
+  std::string line = fmt::format("{} {}", summary["breakers"].empty() ? "fault" : "trip", outcome);
+  for (const char* key : {"zone", "kind", "reason", "breakers", "missing_substations", "master", "latency_ms"}) {
+    if (!summary[key].empty()) {
+      line += fmt::format(" {}={}", key, format_fault_value(summary[key]));
+    }
+  }
+  const bool is_informational = outcome == get_name(RefusalReason::cleared_by_main);
+  spdlog::log(is_informational ? spdlog::level::info : spdlog::level::warn, "{} time={} id={}", line,
+              format_time(event.window.start), format_decision_id(event.window));
+}
+
+std::string format_named_order(const AreaCatalog& catalog, const OperatorOrder& order) {
+  return format_order_fields(order, describe_order(catalog, order)["target"].get<std::string>());
+}
+
+}  // namespace
+
+MasterEventLog::MasterEventLog(const AreaCatalog& catalog, EventFeed& feed, Duration now)
+    : catalog_(catalog), feed_(feed), started_at_(now) {}
+
+MasterEventLog::~MasterEventLog() {
+  log_entries(Duration{});
+  log_entries(Duration::max() - FaultTracker::kSettlingTime);
+}
+
+void MasterEventLog::log_entry(const LogEntry& entry) {
+  if (const auto* order = std::get_if<OrderEntry>(&entry)) {
+    if (std::ranges::count(logged_orders_, order->signed_order.signature) == 0) {
+      logged_orders_.push_back(order->signed_order.signature);
+      spdlog::info("order {}", format_named_order(catalog_, order->signed_order.order));
+    }
+  } else if (const auto* rejection = std::get_if<RejectedOrderEntry>(&entry)) {
+    spdlog::warn("rejected_order {} result={} master={} client={} omitted={}",
+                 format_named_order(catalog_, rejection->signed_order.order), get_name(rejection->result),
+                 quote_text(catalog_.get_node_name(rejection->master)), ::inet_ntoa({htonl(rejection->client_host)}),
+                 rejection->omitted_count);
+  } else if (const auto* epoch = std::get_if<EpochEntry>(&entry)) {
+    spdlog::info("authority taken master={} epoch={} time={}", quote_text(catalog_.get_node_name(epoch->node)),
+                 to_underlying(epoch->epoch), format_time(epoch->time));
+  } else if (const auto* test = std::get_if<TripTestEntry>(&entry);
+             test != nullptr && test->verdict != Verdict::executed) {
+    spdlog::warn("trip_test {} substation={}", get_name(test->verdict),
+                 quote_text(catalog_.get_node_name(test->substation)));
+  }
+}
+
+std::vector<FaultEvent> MasterEventLog::log_entries(Duration now) {
+  log_dropped_events(feed_.read_entries([&](const LogEntry& entry, ByteSpan bytes) {
+    if (get_window(entry) != nullptr) {
+      faults_.add_entry(entry, bytes, now);
+    } else {
+      log_entry(entry);
+    }
+  }));
+  std::vector<FaultEvent> events = faults_.take_events(now);
+  std::ranges::for_each(events, log_fault);
+  return events;
+}
+
+void MasterEventLog::log_alarms(const MasterStatus& status, Duration now) {
+  if (now < started_at_ + kAlarmStartDelay) {
+    return;
+  }
+  log_alarm_changes(std::exchange(logged_alarms_, status.alarms), status.alarms);
+  for (const SubstationLinkStatus& link : status.substations) {
+    AlarmSet& logged_alarms = logged_substation_alarms_[link.substation];
+    // The alarms of an unreachable substation are unknown, not cleared.
+    AlarmSet alarms = link.is_reachable ? omit_inhibitions(link.alarms) : logged_alarms;
+    alarms.raise_if(Alarm::substation_unreachable, !link.is_reachable);
+    alarms.raise_if(Alarm::config_mismatch, link.has_config_mismatch);
+    alarms.raise_if(Alarm::small_path_mtu, link.has_small_path_mtu);
+    if (alarms != logged_alarms) {
+      log_alarm_changes(std::exchange(logged_alarms, alarms), alarms,
+                        " substation=" + quote_text(catalog_.get_node_name(link.substation)));
+    }
+  }
+}
+
+}  // namespace wabp

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <boost/circular_buffer.hpp>
+
+#include "node/master/master_status.hpp"
+#include "operations/events/fault_tracker.hpp"
+#include "protocol/replication/event_feed.hpp"
+
+namespace wabp {
+
+/// Writes a master's faults, orders and alarms, and the alarms of its substations, to the text log.
+class MasterEventLog {
+ public:
+  /// Bytes for the EventFeed: about 1,500 line trips.
+  static constexpr std::size_t kFeedCapacity = std::size_t{1} << 20U;
+
+  /// `catalog` and `feed` must outlive the object. The functions' `now` is a monotonic time.
+  MasterEventLog(const AreaCatalog& catalog, EventFeed& feed, Duration now);
+  MasterEventLog(const MasterEventLog&) = delete;
+  /// Logs the remaining entries.
+  ~MasterEventLog();
+
+  /// Returns the faults that it has logged.
+  std::vector<FaultEvent> log_entries(Duration now);
+  void log_alarms(const MasterStatus& status, Duration now);
+
+ private:
+  void log_entry(const LogEntry& entry);
+
+  const AreaCatalog& catalog_;
+  EventFeed& feed_;
+  Duration started_at_;
+  FaultTracker faults_{catalog_};
+  /// An order arrives from the operator, the peer and the peer's log.
+  boost::circular_buffer<decltype(SignedOrder::signature)> logged_orders_{4 * kTrackedOrderCount};
+  AlarmSet logged_alarms_;
+  std::map<NodeId, AlarmSet> logged_substation_alarms_;
+};
+
+}  // namespace wabp

@@ -1,0 +1,48 @@
+#include "protocol/replication/event_feed.hpp"
+
+namespace wabp {
+namespace {
+
+bool is_event(const LogEntry& entry) {
+  return std::visit(
+      []<class Entry>(const Entry&) {
+        return boost::mp11::mp_contains<std::variant<DecisionEntry, OutcomeEntry, RefusalEntry, CommandEntry,
+                                                     EpochEntry, OrderEntry, TripTestEntry, RejectedOrderEntry>,
+                                        Entry>::value;
+      },
+      entry);
+}
+
+}  // namespace
+
+EventFeed::EventFeed(std::size_t capacity, Timestamp started_at)
+    : started_at_(started_at), own_entries_(capacity, kMaxEntrySize), merged_entries_(capacity, kMaxEntrySize) {}
+
+void EventFeed::add_own_entry(const LogEntry& entry) {
+  if (is_event(entry) && !own_entries_.push_encoded(entry)) {
+    ++dropped_count_;
+  }
+}
+
+void EventFeed::add_merged_entry(const LogEntry& entry) {
+  const Window* window = get_window(entry);
+  const auto* order = std::get_if<OrderEntry>(&entry);
+  const bool is_recent = window != nullptr ? window->start >= started_at_
+                                           : order != nullptr && order->signed_order.order.issued_at >= started_at_;
+  if (is_recent && is_event(entry) && !merged_entries_.push_encoded(entry)) {
+    ++dropped_count_;
+  }
+}
+
+std::uint64_t EventFeed::read_entries(const std::function<void(const LogEntry&, ByteSpan)>& visitor) {
+  for (ByteQueue* queue : {&own_entries_, &merged_entries_}) {
+    while (const std::optional<ByteSpan> bytes = queue->pop_item()) {
+      if (LogEntry entry; decode_entry(*bytes, entry)) {
+        visitor(entry, *bytes);
+      }
+    }
+  }
+  return dropped_count_.exchange(0);
+}
+
+}  // namespace wabp

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+
+#include "protocol/replication/byte_queue.hpp"
+#include "protocol/replication/log_record.hpp"
+
+namespace wabp {
+
+/// Passes a copy of the log entries that an operator must see to one reader thread. The node's own entries arrive
+/// whether or not its disk works. No producer locks or allocates.
+class EventFeed {
+ public:
+  /// Each of the two queues holds `capacity` bytes. Merged entries from before `started_at` are history, not events.
+  EventFeed(std::size_t capacity, Timestamp started_at);
+
+  /// See ByteQueue.
+  void prefault_pages() { own_entries_.prefault_pages(); }
+
+  /// Decision thread.
+  void add_own_entry(const LogEntry& entry);
+  /// Log thread.
+  void add_merged_entry(const LogEntry& entry);
+
+  /// Reader: visits the queued entries. Returns how many a full queue has dropped since the previous call.
+  std::uint64_t read_entries(const std::function<void(const LogEntry&, ByteSpan)>& visitor);
+
+ private:
+  Timestamp started_at_;
+  ByteQueue own_entries_;
+  ByteQueue merged_entries_;
+  std::atomic<std::uint64_t> dropped_count_ = 0;
+};
+
+}  // namespace wabp

@@ -1,0 +1,155 @@
+#include <spdlog/sinks/ostream_sink.h>
+#include <spdlog/spdlog.h>
+#include <boost/algorithm/string.hpp>
+
+#include "operations/events/master_event_log.hpp"
+#include "operations/events/substation_event_log.hpp"
+#include "operations/monitoring/logged_area.hpp"
+
+namespace wabp {
+namespace {
+
+using testing::AllOf;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::StartsWith;
+
+constexpr const char* kQuotedZoneName = R"("=<b>Alder</b>, \"north\"")";
+
+class EventLog : public LoggedArea {
+ protected:
+  EventLog() {
+    const auto logger = std::make_shared<spdlog::logger>("", std::make_shared<spdlog::sinks::ostream_sink_mt>(text));
+    logger->set_pattern("%v");
+    spdlog::set_default_logger(logger);
+  }
+  ~EventLog() override {
+    event_log.reset();
+    spdlog::set_default_logger(previous_logger);
+  }
+
+  std::vector<std::string> take_lines() {
+    std::vector<std::string> lines;
+    boost::split(lines, std::exchange(text, {}).str(), boost::is_any_of("\n"));
+    lines.pop_back();
+    return lines;
+  }
+
+  /// Advances the time by `duration`, and returns the new lines.
+  std::vector<std::string> poll_lines(Duration duration = {}) {
+    event_log->log_entries(now);
+    event_log->log_entries(now += duration);
+    return take_lines();
+  }
+
+  static RefusalEntry make_refusal(NodeId reporter, Duration offset, RefusalReason reason) {
+    Window window = make_numbered_decision(5).window;
+    window.start = to_tick(window.start + offset);
+    return {reporter, {window, reason}};
+  }
+
+  static OrderEntry make_block(std::uint32_t zone) {
+    const std::string reason = "line one\nalarm forged";
+    return {{{.scope = OrderScope::zone,
+              .target = zone,
+              .issued_at = Timestamp{10s},
+              .operator_name = {'k', 'i', 'm'},
+              .reason = {reason.begin(), reason.end()}}}};
+  }
+
+  std::shared_ptr<spdlog::logger> previous_logger = spdlog::default_logger();
+  std::ostringstream text;
+  AreaCatalog catalog{primary};
+  EventFeed feed{MasterEventLog::kFeedCapacity, Timestamp{}};
+  Duration now{};
+  std::optional<MasterEventLog> event_log{std::in_place, catalog, feed, now};
+};
+
+TEST_F(EventLog, TripHasOneLineWithNames) {
+  feed.add_own_entry(make_decision_entry(kPrimary, 5));
+  EXPECT_THAT(poll_lines(), IsEmpty());
+  feed.add_merged_entry(make_command_entry(5));
+  EXPECT_THAT(poll_lines(), ElementsAre(AllOf(StartsWith("trip on_time zone="), HasSubstr(kQuotedZoneName),
+                                              HasSubstr("breakers=\"alder/"), HasSubstr(" id=7-1-"))));
+  feed.add_merged_entry(make_decision_entry(kStandby, 5));
+  feed.add_merged_entry(make_refusal(kStandby, 3ms, RefusalReason::missing_frames));
+  EXPECT_THAT(poll_lines(1s), IsEmpty());
+}
+
+TEST_F(EventLog, ChangedOutcomeHasAnotherLine) {
+  feed.add_own_entry(make_decision_entry(kPrimary, 5));
+  EXPECT_THAT(poll_lines(1s), ElementsAre(AllOf(StartsWith("trip unconfirmed"), HasSubstr("substations=\"alder\""))));
+  feed.add_merged_entry(OutcomeEntry{kPrimary, make_numbered_decision(5).window, Outcome::late});
+  EXPECT_THAT(poll_lines(), ElementsAre(AllOf(StartsWith("trip late"), HasSubstr("not_received"))));
+}
+
+TEST_F(EventLog, RefusalsOfOneFaultShareALine) {
+  feed.add_own_entry(make_refusal(kPrimary, 0ms, RefusalReason::bad_quality));
+  EXPECT_THAT(poll_lines(1s), ElementsAre(AllOf(StartsWith("fault refused"), HasSubstr("bad_quality"))));
+  feed.add_merged_entry(make_refusal(kStandby, -2ms, RefusalReason::bad_quality));
+  feed.add_merged_entry(make_refusal(kSubstation, 2s, RefusalReason::no_holder));
+  EXPECT_THAT(poll_lines(1s), IsEmpty());
+  feed.add_own_entry(make_refusal(kPrimary, 5s, RefusalReason::cleared_by_main));
+  event_log.reset();
+  EXPECT_THAT(take_lines(), ElementsAre(StartsWith("fault cleared_by_main")));
+}
+
+TEST_F(EventLog, MergedHistoryIsNoEventAndOverflowIsReported) {
+  EventFeed small_feed(512, make_numbered_decision(5).window.start + 1ms);
+  MasterEventLog log(catalog, small_feed, now);
+  small_feed.add_merged_entry(make_command_entry(5));
+  EXPECT_THAT(log.log_entries(now), IsEmpty());
+  for (int number = 6; number < 100; ++number) {
+    small_feed.add_own_entry(make_command_entry(number));
+  }
+  log.log_entries(now);
+  EXPECT_THAT(take_lines(), testing::Contains(HasSubstr("exceeded the event queue")));
+}
+
+TEST_F(EventLog, OrderHasOneLineWhoseTextCannotForgeAnother) {
+  feed.add_own_entry(make_block(7));
+  feed.add_merged_entry(make_block(7));
+  feed.add_own_entry(RejectedOrderEntry{kPrimary, {}, INADDR_LOOPBACK, make_block(7).signed_order});
+  EXPECT_THAT(poll_lines(), ElementsAre(AllOf(StartsWith("order block"), HasSubstr(kQuotedZoneName),
+                                              HasSubstr(R"(operator="kim" reason="line one\nalarm forged")")),
+                                        AllOf(StartsWith("rejected_order block"), HasSubstr("client=127.0.0.1"))));
+}
+
+TEST_F(EventLog, AlarmNamesItsSubstationAndOutlastsAnOutage) {
+  MasterStatus status{.substations = {{.substation = kSubstation, .is_reachable = true}}};
+  status.substations[0].alarms.raise_if(Alarm::disk_low, true);
+  status.substations[0].alarms.raise_if(Alarm::shadow_mode, true);
+  event_log->log_alarms(status, 0s);
+  EXPECT_THAT(take_lines(), IsEmpty());
+  event_log->log_alarms(status, 2s);
+  EXPECT_THAT(take_lines(), ElementsAre("alarm disk_low raised substation=\"alder\""));
+  status.substations[0] = {.substation = kSubstation};
+  event_log->log_alarms(status, 3s);
+  EXPECT_THAT(take_lines(), ElementsAre("alarm substation_unreachable raised substation=\"alder\""));
+}
+
+TEST_F(EventLog, SubstationLogsEachVerdictOnceAndOnlyItsOwnOrders) {
+  CommandEntry command = make_command_entry(5);
+  const SubstationDaemonConfig config{
+      .substation = {.terminals = {{.id = command.decision.breakers[0], .name = "bay 1"}},
+                     .zones = primary.master.zones},
+      .runtime = primary.runtime};
+  {
+    SubstationEventLog log(config);
+    for (const Verdict verdict : {Verdict::stale_epoch, Verdict::stale_epoch, Verdict::executed, Verdict::duplicate}) {
+      command.verdict = verdict;
+      log.get_feed().add_own_entry(command);
+    }
+    log.get_feed().add_own_entry(make_block(7));
+    log.get_feed().add_own_entry(make_block(8));
+    log.get_feed().add_own_entry(make_refusal(kSubstation, 1s, RefusalReason::no_holder));
+  }
+  EXPECT_THAT(take_lines(),
+              ElementsAre(StartsWith("command stale_epoch"),
+                          AllOf(StartsWith("command executed"), HasSubstr(R"(breakers="bay 1" master="primary")")),
+                          AllOf(StartsWith("order block"), HasSubstr(kQuotedZoneName)), StartsWith("pickup refused")));
+}
+
+}  // namespace
+}  // namespace wabp
