@@ -41,8 +41,6 @@ class DatagramQueue {
     bool operator>(const Entry& other) const { return arrival > other.arrival; }
   };
 
-  explicit DatagramQueue(DatagramPool& pool) : pool_(pool) {}
-
   void add_datagram(ByteSpan datagram, Timestamp arrival, NetworkIndex network = 0) {
     in_flight_.push({arrival, pool_.copy_datagram(datagram), network});
   }
@@ -57,7 +55,7 @@ class DatagramQueue {
   void discard_until(Timestamp now);
 
  private:
-  DatagramPool& pool_;
+  DatagramPool pool_;
   std::priority_queue<Entry, std::vector<Entry>, std::greater<>> in_flight_;
   std::deque<Entry> received_;
 };

@@ -14,9 +14,8 @@ constexpr Duration kMaxSleep = 20ms;
 
 }  // namespace
 
-SimulatedNode::SimulatedNode(NodeId id, NodeFiles files, SimulatedSource* source, NodeEnvironment& environment,
-                             DatagramPool& pool)
-    : id_(id), files_(std::move(files)), source_(source), environment_(environment), queue_(pool), disk_(id) {
+SimulatedNode::SimulatedNode(NodeId id, NodeFiles files, SimulatedSource* source, NodeEnvironment& environment)
+    : id_(id), files_(std::move(files)), source_(source), environment_(environment), disk_(id) {
   if (const auto* config = std::get_if<SubstationDaemonConfig>(&files_.config)) {
     source_layout_ = get_layout(config->substation);
     if (source->is_sampled()) {

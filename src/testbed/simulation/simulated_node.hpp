@@ -21,7 +21,7 @@ class Master;
 class SimulatedNode final : private Transport, private BreakerDriver {
  public:
   /// `source` is null for a master. The referenced objects must outlive the node.
-  SimulatedNode(NodeId id, NodeFiles files, SimulatedSource* source, NodeEnvironment& environment, DatagramPool& pool);
+  SimulatedNode(NodeId id, NodeFiles files, SimulatedSource* source, NodeEnvironment& environment);
 
   /// The node uses `files` from its next start or replacement on.
   void install_files(NodeFiles files) { installed_files_ = std::move(files); }

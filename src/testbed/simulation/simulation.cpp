@@ -8,9 +8,11 @@
 #include "testbed/power/virtual_equipment.hpp"
 #include "testbed/record/traffic_recorder.hpp"
 #include "testbed/scenario/scenario_executor.hpp"
+#include "testbed/simulation/buffered_environment.hpp"
 #include "testbed/simulation/rollout.hpp"
 #include "testbed/simulation/simulated_operator.hpp"
 #include "testbed/simulation/wakeup_schedule.hpp"
+#include "testbed/simulation/worker_pool.hpp"
 
 namespace wabp {
 namespace {
@@ -19,12 +21,15 @@ constexpr std::uint64_t kRandomStream = 0x7369'6D00;
 /// A simulation starts in the second that follows this instant.
 constexpr Timestamp kEarliestStart = std::chrono::sys_days{std::chrono::year{2027} / 1 / 1};
 constexpr Duration kStartupTimeout = 10s;
+/// With more threads, a round takes as long as its masters do.
+constexpr std::size_t kMinNodesPerThread = 10;
 
 class Simulation final : private Testbed, private NodeEnvironment, private Rollout::Controls {
  public:
-  Simulation(const Scenario& scenario, const Plan& plan)
+  Simulation(const Scenario& scenario, const Plan& plan, const SimulationOptions& options)
       : scenario_(scenario),
         plan_(plan),
+        options_(options),
         random_(scenario.seed, kRandomStream),
         now_(kEarliestStart + std::chrono::milliseconds(random_.draw_index(1000))),
         next_grid_advance_(now_),
@@ -42,8 +47,8 @@ class Simulation final : private Testbed, private NodeEnvironment, private Rollo
     for (const PlanNode& node : plan.nodes) {
       SimulatedSource* source = node.is_master ? nullptr : &equipment_.get_source(node.id);
       nodes_.push_back(std::make_unique<SimulatedNode>(
-          node.id, make_node_files(plan, node, std::move(key_rings[to_underlying(node.id)])), source, environment,
-          pool_));
+          node.id, make_node_files(plan, node, std::move(key_rings[to_underlying(node.id)])), source,
+          environments_.emplace_back(environment)));
       if (rollout_ && rollout_->has_step(node.id)) {
         nodes_.back()->enable_replacement();
       }
@@ -93,7 +98,10 @@ class Simulation final : private Testbed, private NodeEnvironment, private Rollo
     Testbed& testbed = *this;
     ScenarioExecutor& executor = executor_.emplace(scenario_, plan_, testbed, time_zero);
     while (now_ < executor.get_end_time()) {
-      run_until(executor.get_end_time());
+      run_until(std::min(executor.get_end_time(), next_grid_advance_));
+      if (options_.report_progress) {
+        options_.report_progress(now_ - time_zero, executor.get_end_time() - time_zero);
+      }
     }
     record_.orders = operator_.get_records();
     record_.events = executor.get_injected_events();
@@ -138,18 +146,47 @@ class Simulation final : private Testbed, private NodeEnvironment, private Rollo
     while (advance_queues(limit) < std::min(limit, next_event_)) {
       const auto [time, node] = schedule_.get_earliest();
       now_ = time;
-      // No datagram that another node has yet to send arrives within the shortest path delay, so this node can run that
-      // far ahead while its state is in the cache. A trigger affects other nodes at once, and so needs the exact order.
-      const Timestamp slice_end = std::min({limit, next_event_, detectors_.empty() ? time + min_path_delay_ : time});
-      SimulatedNode& simulated_node = get_simulated_node(node);
-      Timestamp wakeup_time = time;
-      do {
-        simulated_node.run_iteration(wakeup_time, next_event_);
-        wakeup_time = simulated_node.get_wakeup_time();
-      } while (wakeup_time < slice_end);
-      schedule_.set_time(node, wakeup_time);
+      // A trigger affects other nodes at once, and so needs the exact order.
+      if (detectors_.empty() && min_path_delay_ > Duration{}) {
+        run_round(std::min({limit, next_event_, time + min_path_delay_}));
+      } else {
+        get_simulated_node(node).run_iteration(time, next_event_);
+        update_schedule(node);
+      }
     }
     now_ = std::max(now_, std::min(limit, next_event_));
+  }
+
+  /// No datagram that a node has yet to send may arrive before `end`, so that the nodes are independent until then.
+  void run_round(Timestamp end) {
+    round_end_ = end;
+    round_tasks_.clear();
+    while (schedule_.get_earliest().time < end) {
+      const NodeId node = schedule_.get_earliest().node;
+      round_tasks_.push_back(get_task_index(node));
+      schedule_.set_time(node, kNever);
+    }
+    workers_.run_tasks(round_tasks_);
+    for (const std::size_t task_index : round_tasks_) {
+      const NodeId node = get_task_node(task_index);
+      environments_[to_underlying(node)].flush_effects();
+      update_schedule(node);
+    }
+  }
+
+  /// The masters have the highest identifiers, and their tasks are the longest.
+  std::size_t get_task_index(NodeId node) const { return nodes_.size() - 1 - to_underlying(node); }
+  NodeId get_task_node(std::size_t task_index) const { return static_cast<NodeId>(nodes_.size() - 1 - task_index); }
+
+  /// Runs on any thread.
+  void run_task(std::size_t task_index) {
+    const NodeId node = get_task_node(task_index);
+    environments_[to_underlying(node)].start_buffering();
+    SimulatedNode& simulated_node = get_simulated_node(node);
+    for (Timestamp time = simulated_node.get_wakeup_time(); time < round_end_;
+         time = simulated_node.get_wakeup_time()) {
+      simulated_node.run_iteration(time, next_event_);
+    }
   }
 
   void advance_grid() {
@@ -342,6 +379,7 @@ class Simulation final : private Testbed, private NodeEnvironment, private Rollo
 
   Scenario scenario_;
   const Plan& plan_;
+  const SimulationOptions& options_;
   Random random_;
   Timestamp now_;
   Timestamp next_grid_advance_;
@@ -352,7 +390,8 @@ class Simulation final : private Testbed, private NodeEnvironment, private Rollo
   std::optional<Rollout> rollout_;
   GridSimulator grid_;
   VirtualEquipment equipment_;
-  DatagramPool pool_;
+  /// Both are indexed by NodeId.
+  std::deque<BufferedEnvironment> environments_;
   std::vector<std::unique_ptr<SimulatedNode>> nodes_;
   SimulatedOperator operator_{plan_, nodes_};
   WakeupSchedule schedule_;
@@ -364,18 +403,23 @@ class Simulation final : private Testbed, private NodeEnvironment, private Rollo
   std::vector<DecisionDetector> detectors_;
   std::map<NodeId, Flood> floods_;
   RunRecord record_;
+  Timestamp round_end_;
+  /// In the order of the nodes' wake-ups.
+  std::vector<std::size_t> round_tasks_;
+  WorkerPool workers_{std::min(options_.max_thread_count, plan_.nodes.size() / kMinNodesPerThread), plan_.nodes.size(),
+                      std::bind_front(&Simulation::run_task, this)};
 };
 
 }  // namespace
 
-SimulationResult simulate_scenario(const Scenario& scenario, const Plan& plan) {
+SimulationResult simulate_scenario(const Scenario& scenario, const Plan& plan, const SimulationOptions& options) {
   Plan simulated_plan = plan;
   for (AreaConfig& area : simulated_plan.areas) {
     if (has_orders(scenario)) {
       area.operators = {make_operator_config(SimulatedOperator::get_key())};
     }
   }
-  return Simulation(scenario, simulated_plan).run_scenario();
+  return Simulation(scenario, simulated_plan, options).run_scenario();
 }
 
 }  // namespace wabp

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 
 #include "protocol/replication/memory_log_store.hpp"
@@ -14,8 +15,15 @@ struct SimulationResult {
   std::map<NodeId, MemoryLogStore> master_disks;
 };
 
+struct SimulationOptions {
+  /// The most threads to use. The result does not depend on it.
+  std::size_t max_thread_count = 1;
+  /// If set, is called every few milliseconds of the scenario with the simulated time and its final value.
+  std::function<void(Duration elapsed, Duration total)> report_progress;
+};
+
 /// Runs `scenario` on the production state machines in virtual time. Deterministic; calls on different threads are
 /// independent.
-SimulationResult simulate_scenario(const Scenario& scenario, const Plan& plan);
+SimulationResult simulate_scenario(const Scenario& scenario, const Plan& plan, const SimulationOptions& options = {});
 
 }  // namespace wabp

@@ -21,7 +21,7 @@ ChangingDeployment::ChangingDeployment(const Scenario& scenario, const Plan& pla
     NodeFiles files = make_files(plan, node.id).value();
     configs_[node.id] = files.config;
     SimulatedSource* source = node.is_master ? nullptr : &equipment_.get_source(node.id);
-    nodes_.push_back(std::make_unique<SimulatedNode>(node.id, std::move(files), source, environment, pool_));
+    nodes_.push_back(std::make_unique<SimulatedNode>(node.id, std::move(files), source, environment));
     nodes_.back()->enable_replacement();
     restart_node(node.id, DiskMode::keep);
   }

@@ -58,7 +58,6 @@ class ChangingDeployment final : public OrderPort, private NodeEnvironment {
   NetworkModel network_;
   GridSimulator grid_;
   VirtualEquipment equipment_;
-  DatagramPool pool_;
   std::vector<std::unique_ptr<SimulatedNode>> nodes_;
   /// The configuration that each node runs, or starts with.
   std::map<NodeId, DaemonConfig> configs_;

@@ -127,5 +127,21 @@ TEST(Simulation, OneSeedGivesOneRecord) {
   EXPECT_FALSE(record == simulate_seed(2));
 }
 
+TEST(Simulation, RecordDoesNotDependOnTheThreadCount) {
+  Scenario scenario = read_scenario(WABP_SOURCE_DIRECTORY "/scenarios/demo.toml");
+  scenario.grid.substation_count = 30;
+  const Plan plan = make_plan(scenario);
+  std::vector<Duration> progress;
+  const auto simulate_record = [&](const SimulationOptions& options) {
+    const TemporaryDirectory directory;
+    write_run_record(directory.get_path(), "host", simulate_scenario(scenario, plan, options).record);
+    return directory.read_file("record/host.record");
+  };
+  EXPECT_TRUE(simulate_record({}) ==
+              simulate_record({4, [&](Duration elapsed, Duration /*total*/) { progress.push_back(elapsed); }}));
+  EXPECT_TRUE(std::ranges::is_sorted(progress));
+  EXPECT_GE(progress.back(), scenario.duration);
+}
+
 }  // namespace
 }  // namespace wabp
