@@ -36,6 +36,13 @@ function(wabp_reduce_optimization target)
   target_compile_options(${target} PRIVATE $<$<CONFIG:Release>:-O1>)
 endfunction()
 
+# Unrolls the loops over three phases in `target`, which runs for each sample; see journal/cost-of-a-tick.md.
+function(wabp_optimize_for_speed target)
+  if(NOT WABP_SANITIZERS)
+    target_compile_options(${target} PRIVATE $<$<CONFIG:Release>:-O3>)
+  endif()
+endfunction()
+
 # Optimizes `target` for size, because a daemon's start-up code stays resident.
 function(wabp_optimize_for_size target)
   target_compile_options(${target} PRIVATE $<$<CONFIG:Release>:-Os>)

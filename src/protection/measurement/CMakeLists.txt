@@ -1,2 +1,3 @@
 wabp_add_library(measurement wabp_core)
 wabp_add_source_directories(measurement one_core two_cores)
+wabp_optimize_for_speed(wabp_measurement)

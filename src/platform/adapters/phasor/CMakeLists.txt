@@ -1,1 +1,2 @@
 wabp_add_library(phasor wabp_core)
+wabp_optimize_for_speed(wabp_phasor)

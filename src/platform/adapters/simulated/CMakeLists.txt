@@ -1,1 +1,2 @@
 wabp_add_library(simulated_equipment wabp_core wabp_phasor wabp_runtime)
+wabp_optimize_for_speed(wabp_simulated_equipment)
