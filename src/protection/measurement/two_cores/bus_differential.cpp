@@ -91,12 +91,13 @@ BusDifferential::BusDifferential(const ZoneSettings& settings, std::size_t core_
 
 void BusDifferential::add_sample(std::span<const CtMonitor> cts, const VoltageMonitor& voltage, bool is_skewed_onset) {
   tick_ = voltage.get_tick();
-  const std::array<Sums, 3> previous_sums = std::exchange(sums_, {});
+  const std::array<Sums, 3> previous_sums = sums_;
   for (std::size_t phase = 0; phase < sums_.size(); ++phase) {
-    Sums& sums = sums_[phase];
+    // A local cannot alias the readings, and so stays in registers.
+    Sums sums;
     for (const CtMonitor& ct : cts) {
       const CoreMonitor& core = ct.get_core(core_index_);
-      const double current_pu = get_magnitude(core.get_reading().current[phase]);
+      const double current_pu = core.get_phase_magnitude(phase);
       sums.mismatch += core.get_reading().current[phase];
       sums.largest_pu = std::max(sums.largest_pu, current_pu);
       sums.largest_offset_pu = std::max(sums.largest_offset_pu, std::abs(core.get_reading().dc_offset[phase]));
@@ -117,6 +118,7 @@ void BusDifferential::add_sample(std::span<const CtMonitor> cts, const VoltageMo
     if (get_magnitude(sums.mismatch) > sums.tolerance_pu) {
       last_unbalanced_ticks_[phase] = tick_;
     }
+    sums_[phase] = sums;
   }
   has_been_balanced_ |= is_balanced();
   update_external_latch(cts, voltage);

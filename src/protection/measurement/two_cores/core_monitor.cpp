@@ -36,18 +36,18 @@ constexpr std::chrono::milliseconds kMaxInrushDuration = 10s;
 void CoreMonitor::add_reading(const CoreMeasurement& reading, const VoltageMonitor& voltage, TerminalState state) {
   tick_ = voltage.get_tick();
   const bool follows_gap = voltage.follows_gap() || !reading_.is_valid;
-  update_phase_history(reading);
   const PhaseSamples previous_increment = reading_.increment;
   const bool was_overloaded = is_overloaded();
+  update_phase_history(reading);
   reading_ = reading;
   low_voltage_phases_ = voltage.find_low_phases();
-  const double leakage_pu = voltage.is_swinging() ? kHeavyDistortionRatio * get_max_magnitude(reading.current) : 0;
+  const double leakage_pu = voltage.is_swinging() ? kHeavyDistortionRatio * max_magnitude_pu_ : 0;
   if (reading.second_harmonic_pu < thresholds_pu_.pickup + leakage_pu) {
     last_sinusoidal_tick_ = tick_;
   }
   if (follows_gap ||
       reading.second_harmonic_pu <
-          thresholds_pu_.pickup + std::max(leakage_pu, kMaxDistortionRatio * get_max_magnitude(reading.current))) {
+          thresholds_pu_.pickup + std::max(leakage_pu, kMaxDistortionRatio * max_magnitude_pu_)) {
     last_symmetric_tick_ = tick_;
   }
   const double increment_pu = get_max_value(reading.increment);
@@ -112,7 +112,7 @@ void CoreMonitor::update_offsets() {
     // A pole that closes between two sources is in front of both ends, although its current passes through.
     const bool may_pass_through = through_bounds_pu_[phase] > 0 || (may_be_external() && was_recently_idle(phase));
     offset_losses_[phase].update_bound(may_pass_through ? std::abs(reading_.dc_offset[phase]) : 0,
-                                       get_magnitude(reading_.current[phase]));
+                                       magnitudes_pu_[phase]);
   }
 }
 
@@ -135,7 +135,10 @@ void CoreMonitor::update_phase_history(const CoreMeasurement& reading) {
     if (reading.distortion_pu[phase] > thresholds_pu_.pickup + kHeavyDistortionRatio * current_pu) {
       last_heavily_distorted_ticks_[phase] = tick_;
     }
+    magnitudes_pu_[phase] = current_pu;
+    distorted_phases_[phase] = tick_ < last_distorted_ticks_[phase] + kDistortionHoldTime;
   }
+  max_magnitude_pu_ = std::ranges::max(magnitudes_pu_);
 }
 
 void CoreMonitor::copy_directions(const CoreMonitor& other) {
@@ -178,7 +181,7 @@ void CoreMonitor::classify_onset(bool is_forward, const VoltageMonitor& voltage)
 void CoreMonitor::update_through_bounds(const PhaseSamples& previous_increment, bool may_be_reverse, bool is_active) {
   if (tick_ >= through_end_) {
     through_bounds_pu_ = {};
-    through_load_pu_ = get_max_magnitude(reading_.current);
+    through_load_pu_ = max_magnitude_pu_;
   } else if (is_active) {
     through_end_ = tick_ + kErrorHoldTime;
   }
@@ -207,33 +210,33 @@ bool CoreMonitor::has_ended(std::size_t phase) const {
 }
 
 bool CoreMonitor::is_negligible(std::size_t phase) const {
-  return get_magnitude(reading_.current[phase]) < kNegligiblePickupMultiple * thresholds_pu_.pickup;
+  return magnitudes_pu_[phase] < kNegligiblePickupMultiple * thresholds_pu_.pickup;
 }
 
 bool CoreMonitor::has_collapsed(std::size_t phase) const {
   return is_negligible(phase) || (low_voltage_phases_[phase] && !is_heavily_distorted(phase) &&
-                                  get_magnitude(reading_.current[phase]) < kMinPeakShare * peaks_pu_[phase]);
+                                  magnitudes_pu_[phase] < kMinPeakShare * peaks_pu_[phase]);
 }
 
 bool CoreMonitor::has_lost_reading(std::size_t phase) const {
   return peaks_pu_[phase] > kNegligiblePickupMultiple * thresholds_pu_.pickup &&
-         std::max(get_magnitude(reading_.current[phase]), get_magnitude(reading_.tick_current[phase])) <
+         std::max(magnitudes_pu_[phase], get_magnitude(reading_.tick_current[phase])) <
              kMinPeakShare * peaks_pu_[phase];
 }
 
-bool CoreMonitor::carries_current() const { return get_max_magnitude(reading_.current) > thresholds_pu_.detector; }
+bool CoreMonitor::carries_current() const { return max_magnitude_pu_ > thresholds_pu_.detector; }
 
 bool CoreMonitor::is_overloaded() const {
-  return thresholds_pu_.rating > 0 && get_max_magnitude(reading_.current) > thresholds_pu_.rating;
+  return thresholds_pu_.rating > 0 && max_magnitude_pu_ > thresholds_pu_.rating;
 }
 
 bool CoreMonitor::is_settled() const {
-  return !is_distorted(0) && !is_distorted(1) && !is_distorted(2) &&
-         get_max_step() < thresholds_pu_.pickup / 2 + kSettledStepRatio * get_max_magnitude(reading_.current);
+  return distorted_phases_.none() &&
+         get_max_step() < thresholds_pu_.pickup / 2 + kSettledStepRatio * max_magnitude_pu_;
 }
 
 double CoreMonitor::get_onset_threshold() const {
-  return kOnsetPickupMultiple * thresholds_pu_.pickup + kOnsetLoadRatio * get_max_magnitude(reading_.current);
+  return kOnsetPickupMultiple * thresholds_pu_.pickup + kOnsetLoadRatio * max_magnitude_pu_;
 }
 
 }  // namespace wabp

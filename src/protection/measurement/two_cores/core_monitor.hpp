@@ -30,6 +30,7 @@ class CoreMonitor {
   void copy_directions(const CoreMonitor& other);
 
   const CoreMeasurement& get_reading() const { return reading_; }
+  double get_phase_magnitude(std::size_t phase) const { return magnitudes_pu_[phase]; }
   /// Returns the change of a phase's phasor in the latest tick.
   double get_step(std::size_t phase) const { return steps_pu_[phase]; }
   double get_max_step() const { return get_max_value(steps_pu_); }
@@ -40,7 +41,8 @@ class CoreMonitor {
   /// Returns the least increment that counts as an event.
   double get_onset_threshold() const;
   /// Saturation distorts a reading by more than it changes its phasor. So does any change within the last cycle.
-  bool is_distorted(std::size_t phase) const { return tick_ < last_distorted_ticks_[phase] + kDistortionHoldTime; }
+  bool is_distorted(std::size_t phase) const { return distorted_phases_[phase]; }
+  PhaseSet get_distorted_phases() const { return distorted_phases_; }
 
   /// Returns whether saturation may have taken more than a third of the current.
   bool is_heavily_distorted(std::size_t phase) const {
@@ -105,6 +107,10 @@ class CoreMonitor {
 
   CurrentThresholds thresholds_pu_;
   CoreMeasurement reading_;
+  /// Of the phasors of `reading_`.
+  std::array<double, 3> magnitudes_pu_{};
+  double max_magnitude_pu_ = 0;
+  PhaseSet distorted_phases_;
   std::array<double, 3> steps_pu_{};
   std::array<double, 3> peaks_pu_{};
   /// A decaying sum of the power that the increments took into the element. It is positive for an event behind.

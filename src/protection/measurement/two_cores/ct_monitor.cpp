@@ -14,6 +14,7 @@ constexpr double kRecoveryNoiseMultiple = 4;
 constexpr int kRefutationTickCount = 8;
 /// No instrument reads this much. The limit also rejects values that are not finite.
 constexpr double kMaxCoreReadingPu = 1e6;
+constexpr CoreMeasurement kNoReading;
 
 bool is_usable(const CoreMeasurement& core) {
   double sum_pu = core.second_harmonic_pu + std::sqrt(sum_norms(core.current));
@@ -34,7 +35,7 @@ bool CtMonitor::add_measurement(const TerminalMeasurement& measurement, const Vo
   std::bitset<kCoreCount> unusable_cores;
   for (std::size_t index = 0; index < kCoreCount; ++index) {
     unusable_cores[index] = !is_usable(*readings[index]);
-    cores_[index].add_reading(unusable_cores[index] ? CoreMeasurement{} : *readings[index], voltage, state);
+    cores_[index].add_reading(unusable_cores[index] ? kNoReading : *readings[index], voltage, state);
   }
   has_disagreement_ = false;
   if (unusable_cores.none()) {
@@ -101,15 +102,16 @@ void CtMonitor::compare_increments(const VoltageMonitor& voltage) {
 
 void CtMonitor::compare_cores(const VoltageMonitor& voltage) {
   const auto& [first, second] = cores_;
-  difference_pu_ = get_max_magnitude(subtract_phasors(first.get_reading().current, second.get_reading().current));
+  difference_pu_ = 0;
   for (std::size_t phase = 0; phase < failed_phases_.size(); ++phase) {
     const Phasor first_current = first.get_reading().current[phase];
     const Phasor second_current = second.get_reading().current[phase];
-    const auto [smaller_pu, larger_pu] = std::minmax({get_magnitude(first_current), get_magnitude(second_current)});
+    const auto [smaller_pu, larger_pu] = std::minmax({first.get_phase_magnitude(phase), second.get_phase_magnitude(phase)});
     const double tolerance_pu = noise_pu_ + kAccuracyRatio * larger_pu +
                                 kAccuracyStepRatio * std::min(first.get_step(phase), second.get_step(phase));
     const double difference_pu = get_magnitude(first_current - second_current);
-    if (std::min(difference_pu, get_magnitude(first_current + second_current)) > tolerance_pu) {
+    difference_pu_ = std::max(difference_pu_, difference_pu);
+    if (difference_pu > tolerance_pu && get_magnitude(first_current + second_current) > tolerance_pu) {
       last_unequal_ticks_[phase] = tick_;
     }
     if (difference_pu > tolerance_pu) {
@@ -206,11 +208,7 @@ std::optional<std::size_t> CtMonitor::find_failed_core() const {
 PhaseSet CtMonitor::find_matching_phases() const { return find_recovered_phases(tick_, last_unequal_ticks_); }
 
 PhaseSet CtMonitor::find_undistorted_phases() const {
-  PhaseSet phases;
-  for (std::size_t phase = 0; phase < phases.size(); ++phase) {
-    phases[phase] = !get_core(0).is_distorted(phase) && !get_core(1).is_distorted(phase);
-  }
-  return phases;
+  return ~(get_core(0).get_distorted_phases() | get_core(1).get_distorted_phases());
 }
 
 }  // namespace wabp

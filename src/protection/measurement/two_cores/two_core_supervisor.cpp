@@ -35,10 +35,13 @@ void add_distortion_evidence(const CtMonitor& ct, const TerminalMonitor& monitor
       return core.is_heavily_distorted(phase) || (is_bus_faulted && core.has_collapsed(phase));
     };
     distorted_phases[phase] = is_unreliable(preferred) || is_unreliable(other);
-    const PhaseSet affected_phases = monitor.encode_phases(1U << phase);
     const double bound_pu = std::min(std::max(preferred.get_through_bound(phase, is_within_rating),
                                               other.get_through_bound(phase, is_within_rating)),
                                      kUnboundedCurrentPu);
+    if (bound_pu == 0) {
+      continue;
+    }
+    const PhaseSet affected_phases = monitor.encode_phases(1U << phase);
     const CompactCurrent bound = CompactCurrent::encode(std::llround(bound_pu * kCurrentUnitsPerPu));
     for (std::size_t index = 0; index < affected_phases.size(); ++index) {
       std::uint8_t& code = evidence.through_bounds[index].code;
@@ -130,10 +133,13 @@ bool TwoCoreSupervisor::add_currents(const BusMeasurement& bus,
   }
   select_cores(balanced_core);
   for (std::size_t position = 0; position < cts_.size(); ++position) {
-    terminals_[position].reading = {cts_[position].get_preferred_core().get_reading(),
-                                    measurements[position]->is_breaker_closed, measurements[position]->is_metered};
+    TerminalMeasurement& reading = terminals_[position].reading;
+    static_cast<CoreMeasurement&>(reading) = cts_[position].get_preferred_core().get_reading();
+    reading.is_breaker_closed = measurements[position]->is_breaker_closed;
+    reading.is_metered = measurements[position]->is_metered;
+    reading.second_core.reset();
     if (cts_[position].has_disagreement()) {
-      terminals_[position].reading.second_core = cts_[position].get_other_core().get_reading();
+      reading.second_core = cts_[position].get_other_core().get_reading();
     }
   }
   return true;
