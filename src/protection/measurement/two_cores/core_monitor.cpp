@@ -45,9 +45,8 @@ void CoreMonitor::add_reading(const CoreMeasurement& reading, const VoltageMonit
   if (reading.second_harmonic_pu < thresholds_pu_.pickup + leakage_pu) {
     last_sinusoidal_tick_ = tick_;
   }
-  if (follows_gap ||
-      reading.second_harmonic_pu <
-          thresholds_pu_.pickup + std::max(leakage_pu, kMaxDistortionRatio * max_magnitude_pu_)) {
+  if (follows_gap || reading.second_harmonic_pu <
+                         thresholds_pu_.pickup + std::max(leakage_pu, kMaxDistortionRatio * max_magnitude_pu_)) {
     last_symmetric_tick_ = tick_;
   }
   const double increment_pu = get_max_value(reading.increment);
@@ -231,8 +230,7 @@ bool CoreMonitor::is_overloaded() const {
 }
 
 bool CoreMonitor::is_settled() const {
-  return distorted_phases_.none() &&
-         get_max_step() < thresholds_pu_.pickup / 2 + kSettledStepRatio * max_magnitude_pu_;
+  return distorted_phases_.none() && get_max_step() < thresholds_pu_.pickup / 2 + kSettledStepRatio * max_magnitude_pu_;
 }
 
 double CoreMonitor::get_onset_threshold() const {

@@ -106,7 +106,8 @@ void CtMonitor::compare_cores(const VoltageMonitor& voltage) {
   for (std::size_t phase = 0; phase < failed_phases_.size(); ++phase) {
     const Phasor first_current = first.get_reading().current[phase];
     const Phasor second_current = second.get_reading().current[phase];
-    const auto [smaller_pu, larger_pu] = std::minmax({first.get_phase_magnitude(phase), second.get_phase_magnitude(phase)});
+    const auto [smaller_pu, larger_pu] =
+        std::minmax({first.get_phase_magnitude(phase), second.get_phase_magnitude(phase)});
     const double tolerance_pu = noise_pu_ + kAccuracyRatio * larger_pu +
                                 kAccuracyStepRatio * std::min(first.get_step(phase), second.get_step(phase));
     const double difference_pu = get_magnitude(first_current - second_current);
