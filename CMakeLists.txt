@@ -16,8 +16,6 @@ set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 set(CMAKE_POSITION_INDEPENDENT_CODE ON)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
 add_compile_options(-Wall -Wextra -Wshadow -Wno-missing-field-initializers -fno-semantic-interposition)
-# No code reads errno after a mathematical function. Without it, a square root is one instruction.
-add_compile_options(-fno-math-errno)
 add_link_options(LINKER:--as-needed)
 
 # Each target is one translation unit, from which the linker removes the unused functions; see journal/build-time.md.

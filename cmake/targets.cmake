@@ -37,7 +37,9 @@ function(wabp_reduce_optimization target)
 endfunction()
 
 # Unrolls the loops over three phases in `target`, which runs for each sample; see journal/cost-of-a-tick.md.
+# Without errno, a square root is one instruction.
 function(wabp_optimize_for_speed target)
+  target_compile_options(${target} PRIVATE -fno-math-errno)
   if(NOT WABP_SANITIZERS)
     target_compile_options(${target} PRIVATE $<$<CONFIG:Release>:-O3>)
   endif()
