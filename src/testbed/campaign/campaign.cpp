@@ -1,11 +1,11 @@
 #include "testbed/campaign/campaign.hpp"
 
 #include <fmt/core.h>
+#include <atomic>
 #include <future>
 #include <mutex>
 
 #include "testbed/campaign/scenario_builder.hpp"
-#include "testbed/simulation/simulation.hpp"
 
 namespace wabp {
 namespace {
@@ -69,7 +69,8 @@ bool is_complete(const CampaignOptions& options, const CampaignStatistics& stati
 
 }  // namespace
 
-CampaignRun execute_campaign_run(const CampaignOptions& options, std::uint64_t seed) {
+CampaignRun execute_campaign_run(const CampaignOptions& options, std::uint64_t seed,
+                                 const SimulationOptions& simulation) {
   const FailureClass failure_class = options.failure_class;
   CampaignRun run{.seed = seed,
                   .scenario_text = add_ct_cores(generate_scenario(failure_class, seed, options.area_sizes), seed,
@@ -84,7 +85,7 @@ CampaignRun execute_campaign_run(const CampaignOptions& options, std::uint64_t s
       run.zone_moves = moves.counts;
       return run;
     }
-    const SimulationResult result = simulate_scenario(scenario, make_plan_exclusively(scenario));
+    const SimulationResult result = simulate_scenario(scenario, make_plan_exclusively(scenario), simulation);
     run.report = check_run(result.record, options.check);
     judge_run(result, failure_class, run);
     if (failure_class == FailureClass::mixed || failure_class == FailureClass::two_networks) {
@@ -102,12 +103,15 @@ CampaignStatistics run_campaign(const CampaignOptions& options, const CampaignOb
   std::size_t started_count = 0;
   std::map<std::size_t, CampaignRun> finished_runs;
   const bool has_fixed_run_count = !options.has_event_minimum();
+  // The last runs, which are often the largest, share the threads that have ended.
+  std::atomic<std::size_t> active_thread_count = options.thread_count;
+  const SimulationOptions simulation{.get_thread_limit = [&] { return options.thread_count / active_thread_count; }};
   const auto execute_runs = [&] {
     std::unique_lock lock(mutex);
     while (!is_complete(options, statistics) && !(has_fixed_run_count && started_count == options.min_run_count)) {
       const std::size_t run_index = started_count++;
       lock.unlock();
-      CampaignRun run = execute_campaign_run(options, options.first_seed + run_index);
+      CampaignRun run = execute_campaign_run(options, options.first_seed + run_index, simulation);
       lock.lock();
       finished_runs.emplace(run_index, std::move(run));
       while (!is_complete(options, statistics) && finished_runs.contains(statistics.run_count)) {
@@ -116,6 +120,7 @@ CampaignStatistics run_campaign(const CampaignOptions& options, const CampaignOb
         observer(entry.mapped(), statistics);
       }
     }
+    --active_thread_count;
   };
   std::vector<std::future<void>> workers(options.thread_count);
   std::generate(workers.begin(), workers.end(), [&] { return std::async(std::launch::async, execute_runs); });

@@ -7,6 +7,7 @@
 #include "testbed/campaign/campaign_scenarios.hpp"
 #include "testbed/checker/checker.hpp"
 #include "testbed/checker/latency_samples.hpp"
+#include "testbed/simulation/simulation.hpp"
 #include "testbed/zone_moves/zone_move_run.hpp"
 
 namespace wabp {
@@ -72,7 +73,8 @@ struct CampaignStatistics {
 
 bool is_eligible(const FaultReport& fault);
 
-CampaignRun execute_campaign_run(const CampaignOptions& options, std::uint64_t seed);
+CampaignRun execute_campaign_run(const CampaignOptions& options, std::uint64_t seed,
+                                 const SimulationOptions& simulation = {});
 
 void add_campaign_run(CampaignStatistics& statistics, const CampaignRun& run);
 nlohmann::ordered_json make_campaign_json(const CampaignStatistics& statistics);

@@ -166,7 +166,7 @@ class Simulation final : private Testbed, private NodeEnvironment, private Rollo
       round_tasks_.push_back(get_task_index(node));
       schedule_.set_time(node, kNever);
     }
-    workers_.run_tasks(round_tasks_);
+    workers_.run_tasks(round_tasks_, std::min(options_.get_thread_limit(), nodes_.size() / kMinNodesPerThread));
     for (const std::size_t task_index : round_tasks_) {
       const NodeId node = get_task_node(task_index);
       environments_[to_underlying(node)].flush_effects();
@@ -406,8 +406,7 @@ class Simulation final : private Testbed, private NodeEnvironment, private Rollo
   Timestamp round_end_;
   /// In the order of the nodes' wake-ups.
   std::vector<std::size_t> round_tasks_;
-  WorkerPool workers_{std::min(options_.max_thread_count, plan_.nodes.size() / kMinNodesPerThread), plan_.nodes.size(),
-                      std::bind_front(&Simulation::run_task, this)};
+  WorkerPool workers_{plan_.nodes.size(), std::bind_front(&Simulation::run_task, this)};
 };
 
 }  // namespace

@@ -16,8 +16,8 @@ struct SimulationResult {
 };
 
 struct SimulationOptions {
-  /// The most threads to use. The result does not depend on it.
-  std::size_t max_thread_count = 1;
+  /// Returns the most threads to use, which may grow during the run. The result does not depend on it.
+  std::function<std::size_t()> get_thread_limit = [] { return 1; };
   /// If set, is called every few milliseconds of the scenario with the simulated time and its final value.
   std::function<void(Duration elapsed, Duration total)> report_progress;
 };

@@ -11,12 +11,8 @@ constexpr std::size_t kMinParallelTaskCount = 8;
 
 }  // namespace
 
-WorkerPool::WorkerPool(std::size_t thread_count, std::size_t task_count, std::function<void(std::size_t)> run_task)
-    : thread_count_(thread_count), run_task_(std::move(run_task)), is_pending_(task_count) {
-  for (std::size_t thread_index = 1; thread_index < thread_count; ++thread_index) {
-    threads_.emplace_back(&WorkerPool::run_worker, this, thread_index);
-  }
-}
+WorkerPool::WorkerPool(std::size_t task_count, std::function<void(std::size_t)> run_task)
+    : run_task_(std::move(run_task)), is_pending_(task_count) {}
 
 WorkerPool::~WorkerPool() {
   is_stopping_ = true;
@@ -24,7 +20,10 @@ WorkerPool::~WorkerPool() {
   generation_.notify_all();
 }
 
-void WorkerPool::run_tasks(std::span<const std::size_t> task_indices) {
+void WorkerPool::run_tasks(std::span<const std::size_t> task_indices, std::size_t thread_count) {
+  while (thread_count_ < thread_count) {
+    threads_.emplace_back(&WorkerPool::run_worker, this, thread_count_++);
+  }
   if (threads_.empty() || task_indices.size() < kMinParallelTaskCount) {
     std::ranges::for_each(task_indices, std::ref(run_task_));
     return;

@@ -137,8 +137,9 @@ TEST(Simulation, RecordDoesNotDependOnTheThreadCount) {
     write_run_record(directory.get_path(), "host", simulate_scenario(scenario, plan, options).record);
     return directory.read_file("record/host.record");
   };
-  EXPECT_TRUE(simulate_record({}) ==
-              simulate_record({4, [&](Duration elapsed, Duration /*total*/) { progress.push_back(elapsed); }}));
+  const auto get_thread_limit = [&] { return 2 + progress.size() / 100; };
+  const auto record_progress = [&](Duration elapsed, Duration /*total*/) { progress.push_back(elapsed); };
+  EXPECT_TRUE(simulate_record({}) == simulate_record({get_thread_limit, record_progress}));
   EXPECT_TRUE(std::ranges::is_sorted(progress));
   EXPECT_GE(progress.back(), scenario.duration);
 }

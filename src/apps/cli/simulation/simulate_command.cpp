@@ -37,7 +37,7 @@ ExitStatus run_simulate(const SimulateOptions& options) {
   const Plan plan = make_plan(scenario);
   const FileDescriptor directory_lock = claim_output_directory(options.output_directory, /*is_shared=*/false);
   const SimulationResult result =
-      simulate_scenario(scenario, plan, {options.thread_count, make_simulation_progress_printer()});
+      simulate_scenario(scenario, plan, {[&] { return options.thread_count; }, make_simulation_progress_printer()});
   write_simulation_output(options.output_directory, plan, result);
   return static_cast<ExitStatus>(check_and_report(options.output_directory, result.record, options.check));
 }
