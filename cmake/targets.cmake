@@ -87,9 +87,13 @@ endfunction()
 
 # Builds the current directory's sources as <name>_tests. Further arguments are its dependencies.
 # With ELASTIC_CLOCK, the tests and their child processes run on the elastic clock of docs/testbed.md.
-# SERIAL implies that, and no other test runs at the same time.
+# SERIAL implies that, and no other test runs at the same time. LONG starts the tests before those of other suites.
 function(wabp_add_tests name)
-  cmake_parse_arguments(PARSE_ARGV 1 ARG "SERIAL;ELASTIC_CLOCK" "" "")
+  cmake_parse_arguments(PARSE_ARGV 1 ARG "SERIAL;ELASTIC_CLOCK;LONG" "" "")
+  set(cost 0)
+  if(ARG_LONG)
+    set(cost 10)
+  endif()
   set(main_library GTest::gtest_main)
   if(ARG_SERIAL OR ARG_ELASTIC_CLOCK)
     set(main_library elastic_clock_main)
@@ -105,7 +109,7 @@ function(wabp_add_tests name)
   target_compile_definitions(${name}_tests PRIVATE WABP_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}"
                                                    WABP_PROGRAM_DIRECTORY="${CMAKE_RUNTIME_OUTPUT_DIRECTORY}")
   gtest_discover_tests(${name}_tests TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
-                       NO_PRETTY_VALUES PROPERTIES RUN_SERIAL ${ARG_SERIAL} TIMEOUT 600)
+                       NO_PRETTY_VALUES PROPERTIES RUN_SERIAL ${ARG_SERIAL} COST ${cost} TIMEOUT 600)
 endfunction()
 
 # Repeats tests of <name>_tests as one test, with `scope = "host"` for each kill, restart and pause that names no scope.
@@ -113,7 +117,8 @@ endfunction()
 function(wabp_add_host_scope_test name test_name)
   list(JOIN ARGN ":" filter)
   add_test(NAME ${name}.HostScope.${test_name} COMMAND ${name}_tests --gtest_filter=${filter})
-  set_tests_properties(${name}.HostScope.${test_name} PROPERTIES ENVIRONMENT WABP_FAILURE_SCOPE=host TIMEOUT 600)
+  set_tests_properties(${name}.HostScope.${test_name} PROPERTIES ENVIRONMENT WABP_FAILURE_SCOPE=host COST 100
+                                                                 TIMEOUT 600)
 endfunction()
 
 # Makes the text of `file` available to `target` as a string literal: #include "<file name>.inc".

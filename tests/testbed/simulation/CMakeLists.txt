@@ -1,4 +1,4 @@
-wabp_add_tests(simulation wabp_campaign wabp_history)
+wabp_add_tests(simulation LONG wabp_campaign wabp_history)
 add_test(NAME simulation.MutantsMatchTheSource COMMAND ${PROJECT_SOURCE_DIR}/tools/mutation_check.py --dry-run)
 
 # With WABP_FAILURE_SCOPE=none, exactly the tests that have a kill, restart or pause fail.
@@ -16,4 +16,5 @@ wabp_add_host_scope_test(simulation Campaigns Campaign.Classic* */MixedCampaign.
                          */MixedCampaign.*/4 */MixedCampaign.*/6 */MixedCampaign.*/8)
 add_test(NAME simulation.ProcessScope.Campaigns
          COMMAND simulation_tests --gtest_filter=Campaign.Classic*:*/MixedCampaign.*-*0:*2:*4:*6:*8)
-set_tests_properties(simulation.ProcessScope.Campaigns PROPERTIES ENVIRONMENT WABP_FAILURE_SCOPE=process TIMEOUT 600)
+set_tests_properties(simulation.ProcessScope.Campaigns PROPERTIES ENVIRONMENT WABP_FAILURE_SCOPE=process COST 100
+                                                                  TIMEOUT 600)
