@@ -54,8 +54,8 @@ Each run had 4 to 15 substations, on the elastic clock. Two scripted scenarios, 
 | Flag | Cause |
 |---|---|
 | A merged HTTP answer lacked 17 refusals, one of a real fault, inside its checked range and outside its gaps | A master whose clock was 3 s behind took them for pending ones. Fixed in 646050f0 |
-| The status of one master listed a lifted block | Its wrong clock had cut it off. It showed `clock_fault` and no holder, but not `orders_unknown`. Open; the former script knew it too |
+| The status of one master listed a lifted block | Its wrong clock had cut it off. It showed `clock_fault` and no holder, but not `orders_unknown`. Fixed; see [answers-of-an-isolated-master.md](answers-of-an-isolated-master.md) |
 | The product's checker reported an inhibition without an order | It indexed outside orders by their time of issue, which a breaker's block shares among areas. Fixed in f0d8f2c6 |
 | A block of a middle breaker was applied, but answered `NOT confirmed: moved` | `own_all_tripping_zones` expected each breaker in a bus zone. Fixed in f0d8f2c6; the run was not repeated |
 | A double busbar raised `bad_measurement` throughout, with no failure | Not traced here |
-| One master's answers showed two faults as refused that had been tripped | The answers were not `complete`, and the final one lacks those rows. The former script's notes give the cause as a log without the peer's decision; not traced again. It stays a violation |
+| One master's answers showed two faults as refused that had been tripped | The answers were not `complete`, and the final one lacks those rows. Fixed; see the same entry |

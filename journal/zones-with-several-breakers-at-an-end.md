@@ -76,6 +76,9 @@ The aim of 99.9% is missed under this campaign's saturation and overlaps.
 ## Blocks of a middle breaker
 
 The check under load found that `wabp block` of a breaker between two branches applied the block, but ended with `moved`. The client demanded a bus zone with that breaker before it believed that no other area can trip it.
-It now accepts two zones of any kind. Blocks of all eleven breakers of the breaker-and-a-half and double-busbar examples were confirmed on real processes; no test covers that yet. By the code, the breaker of a feeder at a line's own node still ends with `moved`.
+It now accepts two zones of any kind. Blocks of all eleven breakers of the breaker-and-a-half and double-busbar examples were confirmed on real processes.
+
+The breaker of a feeder at a line's own node bounds one zone only, and so ended with `moved` too. Comparing that zone's breakers with those of the breaker-failure zone does not suffice: a bus with a single breaker, whose
+zone no master runs in the middle of a rollout, gives the same sets. The planner therefore marks such a breaker (`is_junction_feeder`). `BreakerOwners` tests both cases.
 
 The same run gave a false P7: the checker kept one order for each time of issue, but the block of a breaker that two areas trip is two orders.

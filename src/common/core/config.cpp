@@ -15,9 +15,9 @@ SubstationSet get_substations(const std::vector<ZoneTerminal>& terminals) {
     if (position != substations.end() && *position == terminal.substation) {
       continue;
     }
-    if (substations.size() == kMaxZoneSubstations) {
+    if (substations.size() == kMaxTargetSubstations) {
       throw InputError(fmt::format("the zone of terminal {} spans more than {} substations",
-                                   to_underlying(terminal.terminal), kMaxZoneSubstations));
+                                   to_underlying(terminal.terminal), kMaxTargetSubstations));
     }
     substations.insert(position, terminal.substation);
   }

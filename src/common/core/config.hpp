@@ -15,9 +15,10 @@
 
 namespace wabp {
 
-/// Each terminal has a `breaker_failure` zone of its own, whose windows are stage 2.
-enum class ZoneKind : std::uint8_t { line, transformer, bus, breaker_failure };
-BOOST_DESCRIBE_ENUM(ZoneKind, line, transformer, bus, breaker_failure)
+/// Each terminal has a `breaker_failure` zone of its own, whose windows are stage 2. Those of a `dead_station` zone are
+/// stage 3. It has no ZoneConfig::terminals, because its evidence is that of ZoneConfig::dead_station.
+enum class ZoneKind : std::uint8_t { line, transformer, bus, breaker_failure, dead_station };
+BOOST_DESCRIBE_ENUM(ZoneKind, line, transformer, bus, breaker_failure, dead_station)
 
 constexpr bool is_branch_kind(ZoneKind kind) { return kind == ZoneKind::line || kind == ZoneKind::transformer; }
 
@@ -64,6 +65,27 @@ struct TerminalName {
 };
 BOOST_DESCRIBE_STRUCT(TerminalName, (), (terminal, name))
 
+/// A terminal in another substation that faces a line of a dead station.
+struct FarTerminal {
+  TerminalId terminal{};
+  NodeId substation{};
+  /// The lag of the line's voltage behind that of the zone's other lines, in steps of 30 degrees.
+  int clock_number = 0;
+
+  bool operator==(const FarTerminal&) const = default;
+};
+BOOST_DESCRIBE_STRUCT(FarTerminal, (), (terminal, substation, clock_number))
+
+struct DeadStationConfig {
+  NodeId substation{};
+  /// From the onset until the window's start.
+  Duration delay{};
+  std::vector<FarTerminal> far_terminals;
+
+  bool operator==(const DeadStationConfig&) const = default;
+};
+BOOST_DESCRIBE_STRUCT(DeadStationConfig, (), (substation, delay, far_terminals))
+
 struct ZoneConfig {
   ZoneId id{};
   std::string name;
@@ -95,6 +117,10 @@ struct ZoneConfig {
   std::optional<std::vector<TerminalName>> terminal_names;
   /// Those of `breakers` that trip only if they bound the faulted part of a double busbar; see OmittedBreakers.
   std::optional<std::vector<TerminalId>> busbar_breakers;
+  /// Of a breaker failure: the breaker is that of a feeder at a junction, so it bounds one branch and no other zone.
+  std::optional<bool> is_junction_feeder;
+  /// Present exactly in a zone of the kind `dead_station`.
+  std::optional<DeadStationConfig> dead_station;
 
   std::span<const ZoneEnd> get_ends() const { return ends ? std::span(*ends) : std::span<const ZoneEnd>(); }
   std::span<const FarBreakers> get_far_breakers() const {
@@ -103,7 +129,8 @@ struct ZoneConfig {
 };
 BOOST_DESCRIBE_STRUCT(ZoneConfig, (),
                       (id, name, kind, area, terminals, breakers, settings, alternate_settings, former_areas, plant_tag,
-                       ownership_id, has_gained_breaker, ends, far_breakers, terminal_names, busbar_breakers))
+                       ownership_id, has_gained_breaker, ends, far_breakers, terminal_names, busbar_breakers,
+                       is_junction_feeder, dead_station))
 
 struct TimingSettings {
   /// From the last required frame to the last instant at which a command may execute.
@@ -175,9 +202,7 @@ struct SubstationConfig {
 };
 BOOST_DESCRIBE_STRUCT(SubstationConfig, (), (id, name, frequency_hz, areas, buses, terminals, zones, measurement))
 
-using SubstationSet = StaticVector<NodeId, kMaxZoneSubstations>;
-
-/// Returns the distinct substations of `terminals` in ascending order. Throws InputError past kMaxZoneSubstations.
+/// Returns the distinct substations of `terminals` in ascending order. Throws InputError past kMaxTargetSubstations.
 SubstationSet get_substations(const std::vector<ZoneTerminal>& terminals);
 
 BreakerDigest compute_breaker_digest(const ZoneConfig& zone);

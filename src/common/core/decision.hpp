@@ -16,15 +16,21 @@ namespace wabp {
 inline constexpr std::size_t kMaxZoneTerminals = 64;
 /// Most ends of one line or transformer, and so the most substations that one zone involves.
 inline constexpr std::size_t kMaxZoneSubstations = 4;
+/// Most substations that one decision commands: those at the far ends of a dead station's lines.
+inline constexpr std::size_t kMaxTargetSubstations = 8;
 /// Most terminals of one line or transformer.
 inline constexpr std::size_t kMaxBranchTerminals = 8;
 /// Most terminals of a zone outside the substation of any of its breakers. A command carries their records.
 inline constexpr std::size_t kMaxRemoteTerminals = 4;
 inline constexpr std::size_t kMaxZoneBreakers = kMaxZoneTerminals + kMaxZoneSubstations;
 
+using SubstationSet = StaticVector<NodeId, kMaxTargetSubstations>;
+
+inline constexpr std::uint8_t kDeadStationStage = 3;
+
 struct Window {
   ZoneId zone{};
-  /// 1 for a fault in the zone, 2 for a breaker failure.
+  /// 1 for a fault in the zone, 2 for a breaker failure, or kDeadStationStage.
   std::uint8_t stage = 1;
   Tick start;
 

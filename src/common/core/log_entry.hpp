@@ -51,7 +51,7 @@ struct OutcomeEntry {
   Window window;
   Outcome outcome = Outcome::unconfirmed;
   /// One for each target substation that answered.
-  StaticVector<TargetResult, kMaxZoneSubstations> results;
+  StaticVector<TargetResult, kMaxTargetSubstations> results;
 
   bool operator==(const OutcomeEntry&) const = default;
 };

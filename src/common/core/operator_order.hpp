@@ -44,7 +44,7 @@ struct TargetLocation {
   /// That of a breaker, or of a zone that is neither a line nor a transformer.
   NodeId substation{};
   /// The ends of the line or transformer that the target belongs to, in ascending order. Empty if none is known.
-  StaticVector<NodeId, kMaxZoneSubstations> branch_substations;
+  SubstationSet branch_substations;
   /// The target's ZoneConfig::plant_tag, 0 if it has none, or nullopt if that is not known.
   std::optional<std::uint32_t> plant_tag;
 

@@ -45,14 +45,14 @@ struct Refusal {
   Window window;
   RefusalReason reason = RefusalReason::missing_frames;
   /// The substations whose records were missing or of bad quality.
-  StaticVector<NodeId, kMaxZoneSubstations> substations;
+  SubstationSet substations;
 
   bool operator==(const Refusal&) const = default;
 };
 
 /// Appends `substation` unless `substations` contains it or is full.
-inline void add_substation(StaticVector<NodeId, kMaxZoneSubstations>& substations, NodeId substation) {
-  if (substations.size() < kMaxZoneSubstations &&
+inline void add_substation(SubstationSet& substations, NodeId substation) {
+  if (substations.size() < SubstationSet::static_capacity &&
       std::find(substations.begin(), substations.end(), substation) == substations.end()) {
     substations.push_back(substation);
   }

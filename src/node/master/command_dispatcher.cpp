@@ -194,8 +194,8 @@ Timestamp CommandDispatcher::transmit_decision(OpenDecision& decision, const Rol
       (!role.is_holder && !authority_.commit_until(decision.content.deadline))) {
     return sent_at;
   }
-  StaticVector<RelayRequest, kMaxZoneSubstations> relay_requests;
-  StaticVector<Target*, kMaxZoneSubstations> relay_targets;
+  StaticVector<RelayRequest, kMaxTargetSubstations> relay_requests;
+  StaticVector<Target*, kMaxTargetSubstations> relay_targets;
   ProvenDecision& content = decision.content;
   content.epoch = role.epoch;
   apply_orders(*decision.zone, content);

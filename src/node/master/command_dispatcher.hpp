@@ -65,7 +65,7 @@ class CommandDispatcher {
     const ZoneConfig* zone;
     /// Its epoch, remote blocks and orders are set for each transmission.
     ProvenDecision content;
-    StaticVector<Target, kMaxZoneSubstations> targets;
+    StaticVector<Target, kMaxTargetSubstations> targets;
     Timestamp close_at;
     Role role;
     /// The first evidence, for the peer.

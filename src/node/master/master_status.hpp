@@ -73,7 +73,7 @@ struct MasterStatus {
   /// In the order of MasterConfig::zones; nullopt for a zone whose measurements are complete.
   std::vector<std::optional<ZoneImpairment>> zones;
   /// In the same order, the verdict of each substation with a breaker of the zone on the holder's dry runs.
-  std::vector<StaticVector<std::pair<NodeId, DryRunVerdict>, kMaxZoneSubstations>> breaker_verdicts;
+  std::vector<StaticVector<std::pair<NodeId, DryRunVerdict>, kMaxTargetSubstations>> breaker_verdicts;
   /// The master's orders have changed since the oldest of those verdicts may have been reached.
   bool has_recent_order = false;
   /// The `block` and `shadow_on` orders in force.

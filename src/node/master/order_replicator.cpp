@@ -10,6 +10,8 @@ constexpr int kMaxRequestsPerScan = 6;
 constexpr Duration kStragglerTimeout = 50ms;
 /// An answer does not show which way its request took, so the direct path is tried alone only after this time.
 constexpr Duration kDetourHoldTime = 1s;
+/// A substation whose frames do not arrive counts as connected for this long after a message about orders.
+constexpr Duration kContactTimeout = 150ms;
 
 /// Returns whether a node's table holds the order that this table added at `version`, given how far it has come.
 bool includes_version(const OrderMergeProgress& progress, std::uint32_t reached_version, std::uint32_t version) {
@@ -73,6 +75,7 @@ bool OrderReplicator::submit_order(const SignedOrder& signed_order) {
 void OrderReplicator::on_message(NodeId sender, const OrderSync& message, Timestamp now) {
   const std::optional<std::size_t> index = indices_.find_index(sender);
   Link& link = index ? links_[*index] : links_.back();
+  link.heard_at = now;
   const std::uint32_t previous_version = replica_.table.get_version();
   if (link.exchange.on_message(message)) {
     link.recovery_round = 0;
@@ -245,6 +248,17 @@ bool OrderReplicator::is_catching_up(Timestamp now) const {
          (!replica_.has_recovered && std::chrono::abs(now - received_order_at_) < OrderLink::kRetryInterval);
 }
 
+bool OrderReplicator::is_isolated(const MasterStatus& status) const {
+  std::size_t connected_count = 0;
+  for (std::size_t index = 0; index < quorums_.substation_count; ++index) {
+    const Link& link = links_[index];
+    const bool is_heard =
+        status.substations[index].is_reachable || std::chrono::abs(status.time - link.heard_at) < kContactTimeout;
+    connected_count += is_heard && !link.exchange.is_silent(status.time) ? 1 : 0;
+  }
+  return !status.authority.is_peer_answering && connected_count + quorums_.write_count <= quorums_.substation_count;
+}
+
 void OrderReplicator::add_status(MasterStatus& status) const {
   const OrderTable& table = replica_.table;
   table.raise_alarms(status.alarms);
@@ -263,7 +277,7 @@ void OrderReplicator::add_status(MasterStatus& status) const {
                              [&](const OperatorOrder& order) { return is_postdated(order, status.time); });
   status.has_recent_order =
       announced_version_ != table.get_version() || std::chrono::abs(status.time - table_changed_at_) < kDryRunLifetime;
-  status.alarms.raise_if(Alarm::orders_unknown, !replica_.has_recovered);
+  status.alarms.raise_if(Alarm::orders_unknown, !replica_.has_recovered || is_isolated(status));
   for (SubstationLinkStatus& link : status.substations) {
     const OrderLink& exchange = get_link(link.substation);
     link.has_current_orders = exchange.is_synchronized() && exchange.get_state().receiver.rejected_version == 0;

@@ -31,7 +31,7 @@ class OrderReplicator final : private MessageSender {
   bool has_peer_recovered() const { return get_peer_link().get_state().has_recovered; }
   /// True while the master reads its log, or is receiving orders that it has yet to recover.
   bool is_catching_up(Timestamp now) const;
-  /// `status.substations` must already be filled.
+  /// `status.substations` and `status.authority` must already be filled.
   void add_status(MasterStatus& status) const;
 
  private:
@@ -42,6 +42,8 @@ class OrderReplicator final : private MessageSender {
     /// The latest time at which the substation was silent.
     Timestamp silent_at;
     std::size_t detour_count = 0;
+    /// The receive time of the latest message.
+    Timestamp heard_at;
   };
 
   struct TrackedOrder {
@@ -72,6 +74,8 @@ class OrderReplicator final : private MessageSender {
   bool is_awaited_for_recovery(const Link& link, Timestamp now) const;
   bool is_settled(const Link& link) const;
   void send_due_requests(Timestamp now);
+  /// Returns whether the peer may have confirmed an order that this master cannot receive.
+  bool is_isolated(const MasterStatus& status) const;
 
   const MasterConfig& config_;
   const SubstationLinks& indices_;

@@ -17,6 +17,11 @@ const OrderedJson* find_status(const Statuses& statuses, const std::string& name
   return found == statuses.end() ? nullptr : &*found;
 }
 
+bool knows_orders(const OrderedJson& status) {
+  const OrderedJson& alarms = status.at("alarms");
+  return std::count(alarms.begin(), alarms.end(), OrderedJson(get_name(Alarm::orders_unknown))) == 0;
+}
+
 void add_authority(const AreaCatalog& catalog, const Statuses& statuses, OrderedJson& summary) {
   const OrderedJson& best = statuses.front();
   const Epoch epoch{best.at("epoch").get<std::uint64_t>()};
@@ -214,7 +219,7 @@ OrderedJson summarize_area(const AreaCatalog& catalog, const std::vector<Ordered
       std::max(statuses.front().at("unsaved_decisions"), statuses.back().at("unsaved_decisions"));
   summary["zone_count"] = statuses.front().at("zone_count");
   summary["plan_id"] = statuses.front().value("plan_id", OrderedJson());
-  summary["active_orders"] = statuses.front().at("active_orders");
+  summary["active_orders"] = std::ranges::max_element(statuses, {}, knows_orders)->at("active_orders");
   summary["alarms"] = collect_alarms(catalog, statuses);
   summary["unreachable_substations"] = collect_unreachable_substations(statuses);
   summary["unprotected_zones"] = merge_unprotected_zones(statuses);

@@ -41,6 +41,8 @@ class AreaCoverage {
   /// Returns whether the masters received the frames of `substation` throughout `ticks`, and logged every report of
   /// them.
   bool is_covered_by_masters(NodeId substation, TickInterval ticks) const;
+  /// Returns whether the logs have every decision and refusal that `master` reported for `ticks`.
+  bool has_reports_of(NodeId master, TickInterval ticks) const { return own_orders_.is_running(master, ticks); }
 
  private:
   void add_entry(const CoverageEntry& entry, const MisdatedCoverage& misdated, Tick until);

@@ -17,6 +17,8 @@ struct FaultHistory {
   /// The number of logs that hold a decision.
   std::size_t decision_copy_count = 0;
   bool is_saved = false;
+  /// The logs have only refusals, and lack the reports of a master that may have held authority.
+  bool may_lack_decision = false;
 
   void add_entries(const FaultHistory& source) {
     entries.insert(source.entries.begin(), source.entries.end());

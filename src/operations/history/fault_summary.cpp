@@ -60,7 +60,7 @@ FaultFacts::FaultFacts(const FaultHistory& fault) {
 }
 
 void add_refusal(const FaultHistory& fault, OrderedJson& summary) {
-  summary["outcome"] = "refused";
+  summary["outcome"] = fault.may_lack_decision ? get_name(Outcome::unconfirmed) : "refused";
   std::set<NodeId> substations;
   for (const RefusalEntry& entry : fault.get_entries<RefusalEntry>()) {
     // One master's complete records of the clearance outweigh what other nodes missed.

@@ -384,10 +384,13 @@ std::optional<FaultHistory> MergedHistory::read_fault() {
            (resumed_after_ && !is_before(*resumed_after_, row->window)));
   FaultHistory fault = std::move(*row);
   // A saved mark is out of date if the peer has lost its disk since, so it counts only if that log is unreadable.
-  if (find_intact_cursors(fault.catalog->get_area().id).size() > 1) {
+  const AreaId area = fault.catalog->get_area().id;
+  const bool has_both_logs = find_intact_cursors(area).size() > 1;
+  if (has_both_logs) {
     fault.is_saved = fault.decision_copy_count > 1;
   }
-  fault.catalog = &get_catalogs(fault.catalog->get_area().id).find_fault_catalog(fault.window, fault.entries);
+  fault.catalog = &get_catalogs(area).find_fault_catalog(fault.window, fault.entries);
+  fault.may_lack_decision = !has_both_logs && may_lack_peer_decision(fault, areas_.at(area).coverage);
   return fault;
 }
 

@@ -49,4 +49,10 @@ TickSet OwnOrderCoverage::find_running_ticks() const {
   return ticks;
 }
 
+bool OwnOrderCoverage::is_running(NodeId master, TickInterval ticks) const {
+  const auto coverage = masters_.find(master);
+  return coverage != masters_.end() &&
+         boost::icl::contains(coverage->second.running_ticks, make_interval(ticks.from, ticks.until));
+}
+
 }  // namespace wabp

@@ -51,9 +51,10 @@ OrderRecipients fetch_recipients(const MasterClients& masters, const std::set<Ar
 }
 
 bool own_all_tripping_zones(const OrderRecipients& recipients, TerminalId breaker) {
-  // The zones that the breaker bounds: a bus with or without a branch, or two branches.
+  // The zones that the breaker bounds: a bus with or without a branch, two branches, or a branch and a feeder.
   std::set<ZoneId> bounded_zones;
   bool bounds_bus = false;
+  bool is_junction_feeder = false;
   std::set<TerminalId> required_terminals;
   // The owner of a branch owns the breaker-failure zones of all its ends.
   std::set<TerminalId> owned_terminals;
@@ -67,14 +68,17 @@ bool own_all_tripping_zones(const OrderRecipients& recipients, TerminalId breake
     for (const ZoneConfig& zone : recipient.running->config.master.zones) {
       if (zone.kind == ZoneKind::breaker_failure) {
         add_terminals(zone, owned_terminals);
-      } else if (std::ranges::count(zone.breakers, breaker, &ZoneTerminal::terminal) > 0) {
+        is_junction_feeder |= zone.is_junction_feeder == true && zone.terminals.front().terminal == breaker;
+      } else if (zone.kind != ZoneKind::dead_station &&
+                 std::ranges::count(zone.breakers, breaker, &ZoneTerminal::terminal) > 0) {
         add_terminals(zone, required_terminals);
         bounded_zones.insert(zone.id);
         bounds_bus |= zone.kind == ZoneKind::bus;
       }
     }
   }
-  return (bounds_bus || bounded_zones.size() > 1) && std::ranges::includes(owned_terminals, required_terminals);
+  return (bounds_bus || bounded_zones.size() > (is_junction_feeder ? 0U : 1U)) &&
+         std::ranges::includes(owned_terminals, required_terminals);
 }
 
 }  // namespace wabp

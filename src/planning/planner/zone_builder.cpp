@@ -122,6 +122,9 @@ ZoneConfig make_breaker_failure_zone(const Plan& plan, const PlanTerminal& termi
   zone.breakers.erase(std::unique(zone.breakers.begin(), zone.breakers.end()), zone.breakers.end());
   std::erase(zone.breakers, ZoneTerminal{terminal.config.get_breaker(), terminal.substation});
   add_busbar_breakers(adjacent_zones, zone);
+  if (!terminal.branch && !terminal.switch_index && terminal.element) {
+    zone.is_junction_feeder = true;
+  }
   return zone;
 }
 

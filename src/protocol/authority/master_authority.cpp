@@ -255,7 +255,7 @@ WitnessList MasterAuthority::list_relay_witnesses(NodeId target, Timestamp now) 
 
 MasterAuthorityStatus MasterAuthority::get_status(Timestamp now) const {
   MasterAuthorityStatus status{is_holding(now), get_held_epoch(now).value_or(started_epoch_), is_bidding_,
-                               is_peer_healthy(now)};
+                               is_peer_healthy(now), now < timers_.peer_answering_until};
   for (const NodeId witness : membership_.get_witnesses().members) {
     status.witnesses.push_back({witness, witness_links_.find_heard_link(witness, now) != nullptr});
   }

@@ -31,6 +31,8 @@ struct MasterAuthorityStatus {
   Epoch epoch{};
   bool is_healthy = false;
   bool is_peer_healthy = false;
+  /// The masters exchange messages in both directions.
+  bool is_peer_answering = false;
   StaticVector<WitnessStatus, kMaxWitnesses> witnesses;
   LeaseStatus lease;
 };

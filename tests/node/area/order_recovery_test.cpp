@@ -323,5 +323,36 @@ INSTANTIATE_TEST_SUITE_P(
                                      SubstationFault::repeats_an_order, SubstationFault::sends_orders_slowly),
                      testing::Values(0, 400)));
 
+TEST_F(OrderRecoveryTest, MasterThatAClockErrorIsolatesReportsItsOrdersAsUnknown) {
+  const NodeId holder = get_holder();
+  const NodeId standby = get_peer_master(area, holder);
+  OperatorOrder order = make_breaker_block();
+  ASSERT_EQ(submit_order(holder, order), OrderResult::accepted);
+  run_for(200ms);
+  get_host(standby).clock_offset = -3s;
+  order.action = OrderAction::unblock;
+  ASSERT_EQ(submit_order(holder, order), OrderResult::accepted);
+  run_for(200ms);
+  ASSERT_EQ(get_status(standby).active_orders.size(), 1);
+  EXPECT_FALSE(has_recovered(standby));
+  EXPECT_TRUE(has_recovered(holder));
+
+  get_host(standby).clock_offset = {};
+  run_for(1500ms);
+  EXPECT_TRUE(has_recovered(standby));
+  EXPECT_THAT(get_status(standby).active_orders, IsEmpty());
+}
+
+TEST_F(OrderRecoveryTest, LoneMasterKnowsItsOrdersWhileItHearsAMemberOfEveryWriteQuorum) {
+  const NodeId holder = get_holder();
+  kill_node(get_peer_master(area, holder));
+  std::ranges::for_each(list_other_substations(5), [this](NodeId substation) { kill_node(substation); });
+  run_for(1s);
+  EXPECT_TRUE(has_recovered(holder));
+  kill_node(get_faulted_substation());
+  run_for(200ms);
+  EXPECT_FALSE(has_recovered(holder));
+}
+
 }  // namespace
 }  // namespace wabp

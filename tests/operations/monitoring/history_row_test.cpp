@@ -141,5 +141,26 @@ TEST_F(HistoryRows, PagesReturnEachRowOnceAlthoughMoreRowsThanTheLimitShareATime
   EXPECT_EQ(paged_ids, list_ids(list_faults({.order = SortOrder::descending})));
 }
 
+TEST_F(HistoryRows, RefusalOfAStandbyIsUnconfirmedWithoutTheHoldersReports) {
+  RefusalEntry refusal = make_refusal(1000);
+  const auto get_outcome = [&](std::vector<LogEntry> log_entries) {
+    std::filesystem::remove_all(standby.runtime.data_directory);
+    write_log(standby.runtime.data_directory, {.entries = std::move(log_entries)});
+    return list_faults().at(0).at("outcome").get<std::string>();
+  };
+  const auto make_holder_coverage = [](Tick until) {
+    return CoverageEntry{.reporter = kPrimary,
+                         .until = until,
+                         .substations = {{kMasterServiceId, Tick{10ms}}, {kOwnOrdersId, Tick{10ms}}}};
+  };
+  refusal.time = Timestamp{1090ms};
+  EXPECT_EQ(get_outcome({refusal}), "refused");
+  refusal.time = Timestamp{1500ms};
+  EXPECT_EQ(get_outcome({refusal, make_holder_coverage(Tick{900ms})}), "unconfirmed");
+  EXPECT_EQ(get_outcome({refusal, make_holder_coverage(Tick{1200ms})}), "refused");
+  write_log(primary.runtime.data_directory, {.entries = {make_holder_coverage(Tick{900ms})}});
+  EXPECT_EQ(get_outcome({refusal}), "refused");
+}
+
 }  // namespace
 }  // namespace wabp

@@ -82,5 +82,20 @@ TEST_F(Orders, InhibitionAfterAConfirmedUnblockIsAViolation) {
   expect_violation(Promise::p7, "with no such order in force");
 }
 
+TEST_F(Orders, OutsideBlockOfABreakerThatTwoAreasTripExplainsItsInhibition) {
+  record.description->is_virtual_time = false;
+  add_trip({.verdict = Verdict::blocked});
+  for (const AreaId area : {AreaId{0}, AreaId{1}}) {
+    for (const std::uint32_t breaker : {0, 1}) {
+      const OperatorOrder block{
+          .area = area, .scope = OrderScope::breaker, .target = breaker, .issued_at = kIssueTime + breaker * 1ms};
+      logs[kWest].entries.emplace_back(OrderEntry{.signed_order = {block}});
+    }
+  }
+  for (const Violation& violation : check_record().violations) {
+    EXPECT_THAT(violation.detail, testing::Not(testing::HasSubstr("with no such order in force")));
+  }
+}
+
 }  // namespace
 }  // namespace wabp
