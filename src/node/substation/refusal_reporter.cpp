@@ -54,8 +54,9 @@ void RefusalReporter::detect_suspect(std::size_t zone_index, Tick tick, std::spa
   for (const std::optional<std::size_t>& index : zones_[zone_index].terminal_indices) {
     zone_records.push_back(index ? &records[*index] : nullptr);
   }
-  if (const auto window = evaluate_zone(zone.id, zone.kind, zone.settings, tick, as_span(zone_records)).window) {
-    add_suspect(zone_index, *window, tick);
+  if (const RuleResult result = evaluate_zone(zone.id, zone.kind, zone.settings, tick, as_span(zone_records));
+      result.window || result.delayed_start) {
+    add_suspect(zone_index, result.window.value_or(Window{zone.id, 1, tick}), tick);
   }
 }
 

@@ -10,6 +10,7 @@ namespace {
 /// 0.01 Hz, in radians a tick.
 constexpr double kSteadySlipTolerance = 6.3e-5;
 constexpr double kMinTrackingVoltagePu = 0.5;
+constexpr double kMaxOpenCurrentPu = 0.05;
 
 }  // namespace
 
@@ -28,6 +29,18 @@ void ReferenceHistory::add_sample(const BusSample& sample) {
   track_frequency(sample);
   std::rotate(samples_.begin(), samples_.end() - 1, samples_.end());
   samples_.front() = sample;
+  discard_interrupted_currents();
+}
+
+void ReferenceHistory::discard_interrupted_currents() {
+  const BusSample& newest = samples_.front();
+  for (std::size_t index = get_checkpoint_count({}); index < samples_.size(); ++index) {
+    for (std::size_t position = 0; position < newest.currents.size(); ++position) {
+      if (!newest.closed_breakers[position] && get_max_magnitude(newest.currents[position]) < kMaxOpenCurrentPu) {
+        samples_[index].currents[position] = samples_[index - 1].currents[position];
+      }
+    }
+  }
 }
 
 void ReferenceHistory::track_frequency(const BusSample& sample) {

@@ -35,6 +35,9 @@ class ReferenceHistory {
 
  private:
   Reference make_reference(const BusSample& sample, Tick tick) const;
+  /// Gives an open terminal the reference that it has without a trip delay. A reclose onto a fault is then a change,
+  /// although the same current flowed before the dead time.
+  void discard_interrupted_currents();
   void track_frequency(const BusSample& sample);
 
   /// Newest first.

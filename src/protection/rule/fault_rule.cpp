@@ -127,7 +127,7 @@ class ZoneEvaluation {
 
   RuleResult make_trip(Tick start) const {
     return tick_ >= start + get_trip_delay(settings_) ? RuleResult{.is_trip = true, .window = Window{zone_, 1, start}}
-                                                      : RuleResult{};
+                                                      : RuleResult{.delayed_start = start};
   }
 
   RuleResult evaluate_operating_branch(const Differential& differential) const {
@@ -213,6 +213,15 @@ class ZoneEvaluation {
     return differential.exceeds_threshold(kOperatePercent) ? CheckpointState::faulted : CheckpointState::unknown;
   }
 
+  /// Returns whether kDeadTimeCheckpointCount checkpoints in a row after that of `index` are healthy.
+  bool precedes_dead_time(std::size_t index) const {
+    std::size_t healthy_count = 0;
+    while (healthy_count < kDeadTimeCheckpointCount && healthy_count + index >= kDeadTimeCheckpointCount) {
+      healthy_count = classify_checkpoint(--index) == CheckpointState::healthy ? healthy_count + 1 : 0;
+    }
+    return healthy_count == kDeadTimeCheckpointCount;
+  }
+
   /// Returns the first change of any terminal's current after the last healthy checkpoint that precedes every faulted
   /// one. Past checkpoints never change, so every tick of one fault gives the same result. Two marginal
   /// checkpoints in a row show a current that is neither tripped nor reported, so the second counts as healthy.
@@ -222,7 +231,7 @@ class ZoneEvaluation {
     CheckpointState older_state = CheckpointState::unknown;
     for (std::size_t index = get_checkpoint_count(settings_); index-- > 0;) {
       const CheckpointState state = classify_checkpoint(index);
-      if (state == CheckpointState::faulted) {
+      if (state == CheckpointState::faulted && !precedes_dead_time(index)) {
         break;
       }
       if (state == CheckpointState::healthy || (state == CheckpointState::marginal && older_state == state)) {

@@ -9,6 +9,9 @@
 
 namespace wabp {
 
+/// A fault that follows this many healthy checkpoints in a row has its own window and trip delay.
+inline constexpr std::size_t kDeadTimeCheckpointCount = get_checkpoint_count({});
+
 inline bool is_branch_zone(const ZoneConfig& zone) {
   return zone.kind == ZoneKind::line || zone.kind == ZoneKind::transformer;
 }
@@ -21,6 +24,8 @@ struct RuleResult {
   RefusalReason reason = RefusalReason::missing_frames;
   /// The records prove that the zone carries no fault current.
   bool is_healthy = false;
+  /// The start of the window that would trip but for the zone's trip delay.
+  std::optional<Tick> delayed_start{};
 
   bool operator==(const RuleResult&) const = default;
 };

@@ -20,6 +20,9 @@ constexpr Duration kMaxClearingTime = 1s;
 constexpr Duration kMaxOperateTime = 10ms;
 /// The phasor filter shows a fault that operates the differential for longer than this.
 constexpr Duration kMinFaultVisibility = 8ms;
+/// A fault that returns this long after a clearance has its own window.
+constexpr std::chrono::milliseconds kMinDeadTime =
+    20ms + kCheckpointInterval * static_cast<int>(kDeadTimeCheckpointCount);
 
 /// Returns whether the checkpoints in `record` of `tick` allow a change of current between `from` and `until`.
 bool has_current_changed(const TerminalRecord& record, Tick tick, Tick from, Tick until) {
@@ -77,6 +80,7 @@ WindowTracker::WindowTracker(const ZoneConfig& zone, const TimingSettings& timin
     result = {.window = result.window, .reason = RefusalReason::contradictory_evidence};
   }
   const bool is_usable = summary.has_usable_evidence();
+  const std::optional<Tick> cleared_start = apply_trip_delay(tick, summary, result);
   const bool is_branch = is_branch_zone(zone_);
   const bool is_picked_up = is_branch && summary.has_disturbed_terminal();
   if (summary.has_flag(TerminalFlag::bad_quality)) {
@@ -89,9 +93,8 @@ WindowTracker::WindowTracker(const ZoneConfig& zone, const TimingSettings& timin
   const bool had_candidate_ended = candidate_ && has_candidate_ended();
   if (is_usable && zone_.kind != ZoneKind::breaker_failure) {
     track_fault_state(result, tick, summary);
-    if (const std::optional<Tick> start =
-            main_clearance_.add_records(zone_.settings, tick, summary, result.is_healthy)) {
-      on_main_clearance(*start, tick, received_at);
+    if (cleared_start) {
+      on_main_clearance(*cleared_start, tick, received_at);
     }
   }
   std::optional<Window> decision;
@@ -118,6 +121,17 @@ WindowTracker::WindowTracker(const ZoneConfig& zone, const TimingSettings& timin
   return decision;
 }
 
+std::optional<Tick> WindowTracker::apply_trip_delay(Tick tick, const RecordSummary& summary, RuleResult& result) {
+  if (zone_.settings.trip_delay <= 0ms || zone_.kind == ZoneKind::breaker_failure || !summary.has_usable_evidence()) {
+    return std::nullopt;
+  }
+  const std::optional<Tick> cleared_start = delay_timer_.add_records(zone_.settings, tick, summary, result);
+  if (result.is_trip && !delay_timer_.permits_trip(zone_, *result.window, tick, summary.get_records())) {
+    result = {.delayed_start = result.window->start};
+  }
+  return cleared_start;
+}
+
 void WindowTracker::on_periodic_records(Tick tick, ZoneRecords records) {
   standing_differential_.add_records(zone_.settings, tick, RecordSummary(records));
 }
@@ -132,6 +146,21 @@ void WindowTracker::on_main_clearance(Tick start, Tick tick, Timestamp received_
     candidate_ = Candidate{{{zone_.id, 1, start}, RefusalReason::contradictory_evidence}, start, tick, received_at};
     candidate_->cleared_tick = last_confirmed_tick_ = tick;
   }
+}
+
+bool WindowTracker::is_candidate_cleared() const {
+  // An early mismatch that outlasts the phasor filter is that of a restrike, or of a breaker that only reads open.
+  const Tick tick = candidate_->cleared_tick;
+  return tick != Tick{} &&
+         (last_confirmed_tick_ <= tick + kCheckpointInterval || delay_timer_.is_healthy_until(tick + kMinDeadTime));
+}
+
+Timestamp WindowTracker::get_candidate_close_time() const {
+  const Timestamp close_at = get_window_close_time(get_candidate_window(), zone_.settings, timing_);
+  const Tick tick = candidate_->cleared_tick;
+  return tick != Tick{} && delay_timer_.is_healthy_until(tick + kMinDeadTime)
+             ? std::min<Timestamp>(close_at, tick + kMinDeadTime)
+             : close_at;
 }
 
 void WindowTracker::track_reclose(Tick tick, const RecordSummary& summary, bool is_healthy) {
@@ -442,27 +471,25 @@ void WindowTracker::on_clock_fault(Timestamp now) {
 
 Timestamp WindowTracker::get_refusal_time(bool is_clock_good) const {
   const Window& window = candidate_->refusal.window;
-  const Timestamp close_at = get_window_close_time(window, zone_.settings, timing_);
+  const Timestamp close_at = get_candidate_close_time();
   // A wrong clock still measures intervals, and the window started before the candidate opened.
   return is_clock_good ? std::max(close_at, candidate_->opened_at + kAnswerTimeout)
                        : candidate_->opened_at + (close_at - window.start);
 }
 
 Refusal WindowTracker::take_refusal(Timestamp now) {
+  const bool is_cleared = is_candidate_cleared();
+  refused_until_ = std::max(refused_until_, to_tick(get_candidate_close_time()));
   const Candidate candidate = *std::exchange(candidate_, std::nullopt);
   const Window& window = candidate.refusal.window;
   Tick& last_start =
       horizon_.get_leader_term_start() == kNever ? last_deferred_refusal_start_ : last_final_refusal_start_;
   last_start = std::max(last_start, window.start);
-  refused_until_ = std::max(refused_until_, to_tick(get_window_close_time(window, zone_.settings, timing_)));
   // A second fault may begin at any tick of a long pickup, so consecutive windows cover all of it.
   add_candidate(candidate.refusal, candidate.last_tick, now);
   if (const Tick tick = candidate.undecided_trip_tick; !candidate_ && tick >= refused_until_) {
     candidate_ = Candidate{{{zone_.id, window.stage, tick}, RefusalReason::window_closed}, tick, tick, now};
   }
-  // A mismatch that outlasts the phasor filter is that of a reclose, or of a breaker that only reads open.
-  const bool is_cleared =
-      candidate.cleared_tick != Tick{} && last_confirmed_tick_ <= candidate.cleared_tick + kCheckpointInterval;
   return is_cleared ? Refusal{window, RefusalReason::cleared_by_main} : candidate.refusal;
 }
 

@@ -5,8 +5,8 @@
 
 #include "protection/rule/fault_rule.hpp"
 #include "protection/rule/interruption_tracker.hpp"
-#include "protection/rule/main_clearance.hpp"
 #include "protection/rule/standing_differential.hpp"
+#include "protection/rule/trip_delay_timer.hpp"
 
 namespace wabp {
 
@@ -88,11 +88,17 @@ class WindowTracker {
     Tick cleared_tick{};
   };
 
+  /// Withholds a trip in `result` until the delay has run out. Returns the result of TripDelayTimer::add_records().
+  std::optional<Tick> apply_trip_delay(Tick tick, const RecordSummary& summary, RuleResult& result);
   /// The records are usable.
   void track_fault_state(const RuleResult& result, Tick tick, const RecordSummary& summary);
   std::optional<Window> on_trip(const Window& window, Tick tick, const RecordSummary& summary, Timestamp received_at);
   /// Replaces the candidate of a fault from `start` that other relays have isolated by `tick`.
   void on_main_clearance(Tick start, Tick tick, Timestamp received_at);
+  /// Returns whether other relays have cleared the candidate's fault.
+  bool is_candidate_cleared() const;
+  /// Returns when the candidate's window closes, or earlier, when a further fault would have its own window.
+  Timestamp get_candidate_close_time() const;
   /// Adds a candidate for records that give no decision although the zone may be faulted.
   void on_suspected_fault(const Window& window, RefusalReason reason, Tick tick, const RecordSummary& summary,
                           Timestamp received_at);
@@ -169,7 +175,7 @@ class WindowTracker {
   Tick refused_until_;
   std::optional<Candidate> candidate_;
   InterruptionTracker interruption_;
-  MainClearanceDetector main_clearance_;
+  TripDelayTimer delay_timer_;
   StandingDifferential standing_differential_;
 };
 

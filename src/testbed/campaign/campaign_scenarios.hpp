@@ -29,12 +29,13 @@ enum class FailureClass : std::uint8_t {
   stations,
   station_failures,
   two_networks,
-  network_cut
+  network_cut,
+  backup_duty
 };
 BOOST_DESCRIBE_ENUM(FailureClass, mixed, classic, storm, holder_crash, holder_pause, holder_isolation,
                     holder_crash_slow_standby, holder_pause_slow_standby, holder_isolation_slow_standby, standby_crash,
                     masters_cut, end_cut, grid_change, lasting_paths, staggered_steps, zone_move, stations,
-                    station_failures, two_networks, network_cut)
+                    station_failures, two_networks, network_cut, backup_duty)
 
 /// The name of the faults that a mixed scenario injects after every failure has been repaired.
 inline constexpr std::string_view kProbeFaultName = "probe";
@@ -51,6 +52,7 @@ std::string generate_grid_change_scenario(std::uint64_t seed, const AreaSizes& a
 std::string generate_zone_move_scenario(std::uint64_t seed, const AreaSizes& area_sizes);
 std::string generate_lasting_paths_scenario(std::uint64_t seed, const AreaSizes& area_sizes);
 std::string generate_staggered_steps_scenario(std::uint64_t seed, const AreaSizes& area_sizes);
+std::string generate_backup_duty_scenario(std::uint64_t seed, const AreaSizes& area_sizes);
 std::string generate_stations_scenario(std::uint64_t seed, const AreaSizes& area_sizes, bool has_instrument_failures);
 
 /// Returns `scenario_text` with the key `one_core_percent`, or without a value one that `seed` selects.

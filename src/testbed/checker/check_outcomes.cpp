@@ -133,6 +133,15 @@ class OutcomeCheck {
     return delay > 0ms && demand.span.until <= demand.span.from + kFilterMemory + delay;
   }
 
+  bool has_tripped_within_trip_delay(const Demand& demand, const FaultReport& result) const {
+    const ZoneConfig& zone = analysis_.get_zone(demand.zone);
+    const Duration delay =
+        std::min(get_trip_delay(zone.settings), get_trip_delay(zone.alternate_settings.value_or(zone.settings)));
+    // The waveforms change one tick before the inception.
+    return demand.kind != DemandKind::breaker_failure && delay > 0ms && result.inception_latency &&
+           *result.inception_latency + 1ms + analysis_.get_host_clock_tolerance(zone.id) < delay;
+  }
+
   bool is_detectable(const Demand& demand) const {
     const bool is_too_short =
         demand.span.until < std::min(demand.span.from + kPickupTime, analysis_.description.ended_at);
@@ -330,6 +339,10 @@ class OutcomeCheck {
     if (result.outcome == FaultOutcome::cleared_by_main && !has_ended_within_trip_delay(demand)) {
       add_violation(report_, Promise::p4, "{} was reported as cleared by main protection, but outlasted the trip delay",
                     analysis_.format_demand(demand));
+    }
+    if (has_tripped_within_trip_delay(demand, result)) {
+      add_violation(report_, Promise::p6, "{} was tripped after {:.0f} ms, before its trip delay had run out",
+                    analysis_.format_demand(demand), to_milliseconds(*result.inception_latency));
     }
     if (result.outcome != FaultOutcome::unreported) {
       return;

@@ -72,26 +72,41 @@ void FaultInjector::begin_period(const ActiveFault& fault) {
   system_.record.faults[fault.record_index].periods.push_back(
       {.from = system_.timeline.get_present(), .is_detectable = false});
   set_isolating(fault, true);
-  schedule_local_relays(period);
+  schedule_primary_relays(period);
+  schedule_backup_relays(period);
   period->is_saturation_pending = fault.action->ct_saturation;
   if (fault.action->evolve_to) {
     schedule_while_active(period, fault.action->evolve_after,
-                          [](ActiveFault& evolving) { evolving.short_circuit.type = *evolving.action->evolve_to; });
+                          [this, weak_period = std::weak_ptr(period)](ActiveFault& evolving) {
+                            evolving.short_circuit.type = *evolving.action->evolve_to;
+                            if (evolving.action->single_pole) {
+                              schedule_primary_relays(weak_period.lock());
+                            }
+                          });
   }
 }
 
-void FaultInjector::schedule_local_relays(const std::shared_ptr<ActiveFault>& fault) {
-  if (const std::optional<Duration> local_clear = fault->action->local_clear) {
-    for (const TerminalId breaker : fault->breakers) {
-      // The relays trip together, so that even the slowest breaker is open at `local_clear`.
-      const Duration relay_time = std::max<Duration>(*local_clear - Switchgear::kMaxOpeningTime, 1ms);
-      const Duration opening_time = std::min(system_.switchgear.get_opening_time(breaker), *local_clear - relay_time);
-      schedule_while_active(fault, relay_time, [this, breaker, opening_time](ActiveFault& /*fault*/) {
-        system_.switchgear.trip_breaker(breaker, TripOrigin::primary_relay, system_.timeline.get_present(),
-                                        opening_time);
-      });
-    }
+void FaultInjector::schedule_primary_relays(const std::shared_ptr<ActiveFault>& fault) {
+  const FaultAction& action = *fault->action;
+  if (!action.local_clear || (fault->is_reclosed && action.fails_at_reclose)) {
+    return;
   }
+  // The relays trip together, so that even the slowest breaker is open at `local_clear`.
+  const Duration relay_time = std::max<Duration>(*action.local_clear - Switchgear::kMaxOpeningTime, 1ms);
+  schedule_while_active(fault, relay_time, [this, &action, relay_time](ActiveFault& detected) {
+    const bool is_single_pole = action.single_pole && !detected.is_reclosed &&
+                                detected.short_circuit.type == FaultType::ag &&
+                                system_.plan.zones[to_underlying(detected.placement.zone)].kind == ZoneKind::line;
+    for (const TerminalId breaker : detected.breakers) {
+      system_.switchgear.trip_breaker(
+          breaker, TripOrigin::primary_relay, system_.timeline.get_present(),
+          std::min(system_.switchgear.get_opening_time(breaker), *action.local_clear - relay_time),
+          is_single_pole && !is_feeder(get_terminal(system_.plan, breaker)));
+    }
+  });
+}
+
+void FaultInjector::schedule_backup_relays(const std::shared_ptr<ActiveFault>& fault) {
   schedule_while_active(fault, kZone2Delay, [this](ActiveFault& lasting) {
     trip_by_backup_relay(lasting.breakers);
     // The far ends' zone 2 covers a dead station's buses, and only their zone 3 its other lines.
@@ -228,6 +243,7 @@ void FaultInjector::reclose_element(const ActiveFault& fault) {
   }
   if (fault.action->permanent) {
     ActiveFault next_period = fault;
+    next_period.is_reclosed = true;
     next_period.is_extinguished = false;
     next_period.pickup_multiple = next_period.pickup_integral_ms = 0;
     begin_period(next_period);

@@ -37,6 +37,7 @@ class FaultInjector {
     std::vector<TerminalId> breakers;
     /// Those, and the breakers around a stuck one.
     std::vector<TerminalId> isolating_breakers;
+    bool is_reclosed = false;
     bool is_extinguished = false;
     /// The CTs are selected by the first solution with the fault.
     bool is_saturation_pending = false;
@@ -50,7 +51,8 @@ class FaultInjector {
   };
 
   void begin_period(const ActiveFault& fault);
-  void schedule_local_relays(const std::shared_ptr<ActiveFault>& fault);
+  void schedule_primary_relays(const std::shared_ptr<ActiveFault>& fault);
+  void schedule_backup_relays(const std::shared_ptr<ActiveFault>& fault);
   /// Calls `action` after `delay`, unless the period has ended.
   void schedule_while_active(const std::shared_ptr<ActiveFault>& fault, Duration delay,
                              std::function<void(ActiveFault&)> action);

@@ -56,6 +56,10 @@ struct FaultAction {
   std::string element_name;
   /// If not empty, the breaker of this name does not open, whatever `stuck_breaker` says.
   std::string stuck_breaker_name;
+  /// Primary relays first clear a line's `ag` fault with one pole of each breaker.
+  bool single_pole = false;
+  /// Primary relays do not operate after the reclose onto a permanent fault.
+  bool fails_at_reclose = false;
 
   bool has_named_plant() const { return !element_name.empty() || !stuck_breaker_name.empty(); }
 };
@@ -64,6 +68,9 @@ struct StormAction {
   std::size_t count = 20;
   Duration duration = 1s;
   double zipf_exponent = 0;
+  /// See FaultAction. The primary relays fail for `local_failure_percent` of the faults.
+  std::optional<Duration> local_clear;
+  double local_failure_percent = 0;
 };
 
 struct PowerSwingAction {

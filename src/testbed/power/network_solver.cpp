@@ -13,6 +13,8 @@ namespace {
 
 /// Keeps two bolted faults at one site solvable.
 constexpr double kMinFaultResistancePu = 1e-7;
+/// The closed poles of a breaker keep a fault energized if they feed it more than this.
+constexpr double kMinArcCurrentPu = 0.05;
 
 /// One unknown of the fault equations: a current that is distributed over the phases in fixed proportions.
 struct FaultLoop {
@@ -21,6 +23,13 @@ struct FaultLoop {
   /// conj(weight) / 3.
   SequenceValues weights{};
   double resistance_pu = 0;
+  /// The current returns at the next site instead of through the ground or another phase.
+  bool is_series = false;
+
+  /// Returns the value of the loop's site, less that of its return site.
+  Complex sum_sites(const auto& get_value) const {
+    return is_series ? get_value(site_index) - get_value(site_index + 1) : get_value(site_index);
+  }
 };
 
 std::vector<FaultLoop> make_fault_loops(const std::vector<ShortCircuit>& short_circuits) {
@@ -51,6 +60,17 @@ std::vector<FaultLoop> make_fault_loops(const std::vector<ShortCircuit>& short_c
   return loops;
 }
 
+/// Returns the sites on both sides of `breaker`, in the direction of SequenceNetwork::get_current.
+std::array<FaultSite, 2> find_breaker_sites(const Plan& plan, TerminalId breaker) {
+  const PlanTerminal& end = get_terminal(plan, breaker);
+  if (end.switch_index) {
+    const auto& buses = plan.grid.switches[*end.switch_index].buses;
+    return {FaultSite{buses[0]}, FaultSite{buses[1]}};
+  }
+  const BusIndex bus = plan.grid.branches[end.branch.value()].buses[end.end_index];
+  return {FaultSite{bus}, FaultSite{bus, end.branch, {end.end_index, 1}}};
+}
+
 /// By default Eigen divides a product into blocks by the processor's cache sizes, which changes the order of its sums.
 void fix_eigen_block_sizes() {
   static std::once_flag flag;
@@ -69,9 +89,14 @@ Eigen::VectorXcd solve_loop_currents(const std::array<SequenceNetwork, 3>& netwo
     }
     for (Eigen::Index row = 0; row < loop_count; ++row) {
       const Complex weight = loops[row].weights[sequence];
-      voltages(row) += weight * networks[sequence].compute_open_circuit_voltage(loops[row].site_index);
+      voltages(row) += weight * loops[row].sum_sites([&](std::size_t site_index) {
+        return networks[sequence].compute_open_circuit_voltage(site_index);
+      });
       for (Eigen::Index column = 0; column < loop_count; ++column) {
-        const Complex impedance = site_impedances[loops[row].site_index * site_count + loops[column].site_index];
+        const Complex impedance = loops[row].sum_sites([&](std::size_t row_site) {
+          return loops[column].sum_sites(
+              [&](std::size_t column_site) { return site_impedances[row_site * site_count + column_site]; });
+        });
         impedances(row, column) += weight * impedance * std::conj(loops[column].weights[sequence]) / 3.0;
       }
     }
@@ -157,6 +182,9 @@ void NetworkSolver::set_switch_closed(SwitchIndex index, bool is_closed) {
 
 void NetworkSolver::set_breaker_closed(TerminalId terminal, bool is_closed) {
   const PlanTerminal& end = get_terminal(plan_, terminal);
+  if (std::erase(open_pole_breakers_, terminal) > 0) {
+    solved_short_circuits_.reset();
+  }
   if (end.switch_index) {
     set_switch_closed(*end.switch_index, is_closed);
     return;
@@ -169,6 +197,19 @@ void NetworkSolver::set_breaker_closed(TerminalId terminal, bool is_closed) {
   }
   for (SequenceNetwork& network : networks_) {
     network.set_end_closed(*end.branch, end.end_index, is_closed);
+  }
+}
+
+StaticVector<TerminalId, 2> NetworkSolver::list_terminals(TerminalId breaker) const {
+  const std::optional<SwitchIndex> index = get_terminal(plan_, breaker).switch_index;
+  return index ? switch_terminals_[*index] : StaticVector<TerminalId, 2>{breaker};
+}
+
+void NetworkSolver::open_pole(TerminalId breaker) {
+  set_breaker_closed(breaker, false);
+  open_pole_breakers_.push_back(breaker);
+  for (const TerminalId terminal : list_terminals(breaker)) {
+    is_closed_[to_underlying(terminal)] = true;
   }
 }
 
@@ -230,28 +271,47 @@ std::size_t NetworkSolver::hash_voltages() const {
 std::vector<ShortCircuitResult> NetworkSolver::compute_solution(const std::vector<ShortCircuit>& short_circuits) {
   std::vector<FaultSite> sites(short_circuits.size());
   std::ranges::transform(short_circuits, sites.begin(), &ShortCircuit::site);
+  std::vector<FaultLoop> loops = make_fault_loops(short_circuits);
+  for (const TerminalId breaker : open_pole_breakers_) {
+    for (const ThreePhase& pole : {ThreePhase{0, 1, 0}, ThreePhase{0, 0, 1}}) {
+      loops.push_back({sites.size(), to_phase_values(pole), kMinFaultResistancePu, /*is_series=*/true});
+    }
+    std::ranges::copy(find_breaker_sites(plan_, breaker), std::back_inserter(sites));
+  }
   for (SequenceNetwork& network : networks_) {
     network.reduce_to_sites(sites);
   }
-  std::vector<ShortCircuitResult> results(sites.size());
-  for (std::size_t site_index = 0; site_index < sites.size(); ++site_index) {
+  std::vector<ShortCircuitResult> results(short_circuits.size());
+  for (std::size_t site_index = 0; site_index < results.size(); ++site_index) {
     const Complex voltage = networks_[to_underlying(Sequence::positive)].compute_open_circuit_voltage(site_index);
     results[site_index].is_energized = std::abs(voltage) > 1e-3;
   }
 
-  const std::vector<FaultLoop> loops = make_fault_loops(short_circuits);
   const Eigen::VectorXcd loop_currents = solve_loop_currents(networks_, loops, sites.size());
   std::array<std::vector<Complex>, 3> currents;
   for (std::size_t sequence = 0; sequence < networks_.size(); ++sequence) {
     currents[sequence].resize(sites.size());
     for (Eigen::Index index = 0; index < loop_currents.size(); ++index) {
-      currents[sequence][loops[index].site_index] +=
-          loop_currents(index) * std::conj(loops[index].weights[sequence]) / 3.0;
+      const FaultLoop& loop = loops[index];
+      const Complex current = loop_currents(index) * std::conj(loop.weights[sequence]) / 3.0;
+      currents[sequence][loop.site_index] += current;
+      if (loop.is_series) {
+        currents[sequence][loop.site_index + 1] -= current;
+      }
     }
     networks_[sequence].apply_fault_currents(currents[sequence]);
+    for (std::size_t index = 0; index < open_pole_breakers_.size(); ++index) {
+      for (const TerminalId terminal : list_terminals(open_pole_breakers_[index])) {
+        networks_[sequence].add_current(terminal, currents[sequence][results.size() + 2 * index]);
+      }
+    }
   }
-  for (std::size_t index = 0; index < sites.size(); ++index) {
-    results[index].current = to_phase_values({currents[0][index], currents[1][index], currents[2][index]});
+  for (std::size_t index = 0; index < results.size(); ++index) {
+    ShortCircuitResult& result = results[index];
+    result.current = to_phase_values({currents[0][index], currents[1][index], currents[2][index]});
+    // The secondary arc of the open phase goes out.
+    result.is_energized |= !open_pole_breakers_.empty() && short_circuits[index].type != FaultType::ag &&
+                           get_max_magnitude(result.current) > kMinArcCurrentPu;
   }
   return results;
 }

@@ -47,6 +47,10 @@ class NetworkSolver {
 
   void set_breaker_closed(TerminalId terminal, bool is_closed);
   bool is_breaker_closed(TerminalId terminal) const { return is_closed_[to_underlying(terminal)]; }
+  /// Opens phase A of a closed breaker that is not a feeder's, until the next set_breaker_closed(). The breaker still
+  /// counts as closed.
+  void open_pole(TerminalId breaker);
+  bool has_open_pole(TerminalId breaker) const { return std::ranges::count(open_pole_breakers_, breaker) > 0; }
   void set_switch_closed(SwitchIndex index, bool is_closed);
   bool is_switch_closed(SwitchIndex index) const { return is_switch_closed_[index]; }
   /// Advances the source at `bus` by `angle` radians from its operating point.
@@ -81,6 +85,8 @@ class NetworkSolver {
   };
 
   void update_feeder(BusIndex bus);
+  /// Returns the terminals that measure the current of `breaker`.
+  StaticVector<TerminalId, 2> list_terminals(TerminalId breaker) const;
   std::vector<ShortCircuitResult> compute_solution(const std::vector<ShortCircuit>& short_circuits);
 
   const Plan& plan_;
@@ -91,6 +97,8 @@ class NetworkSolver {
   /// For each terminal.
   std::vector<bool> is_closed_;
   std::vector<double> current_signs_;
+  /// Open in `networks_`. Their two closed poles are solved like short circuits across them.
+  std::vector<TerminalId> open_pole_breakers_;
   /// For each switch.
   std::vector<bool> is_switch_closed_;
   std::vector<StaticVector<TerminalId, 2>> switch_terminals_;

@@ -28,6 +28,9 @@ void append_storm_faults(const GridEvent& event, const StormAction& storm, Rando
     faults.push_back({event.event_index, event.at + from_milliseconds(delay_ms), event.area,
                       FaultAction{.type = type, .resistance_ohm = draw_storm_resistance_ohm(type, random)},
                       storm.zipf_exponent});
+    if (storm.local_clear && !random.draw_bernoulli(storm.local_failure_percent / 100)) {
+      faults.back().action.local_clear = storm.local_clear;
+    }
   }
 }
 

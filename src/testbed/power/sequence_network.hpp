@@ -41,6 +41,8 @@ class SequenceNetwork {
   Complex compute_transfer_impedance(std::size_t row, std::size_t column) const;
   /// `currents` holds the current drawn at each site.
   void apply_fault_currents(const std::vector<Complex>& currents);
+  /// Adds to get_current() a current that bypasses the terminal's open breaker.
+  void add_current(TerminalId terminal, Complex current) { currents_[to_underlying(terminal)] += current; }
 
   Complex get_voltage(BusIndex bus) const { return voltages_[bus]; }
   std::span<const Complex> get_voltages() const { return voltages_; }

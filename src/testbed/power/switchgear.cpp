@@ -40,7 +40,7 @@ Duration Switchgear::get_opening_time(TerminalId terminal) const {
 }
 
 void Switchgear::trip_breaker(TerminalId terminal, TripOrigin origin, Timestamp now,
-                              std::optional<Duration> opening_time) {
+                              std::optional<Duration> opening_time, bool is_single_pole) {
   if (origin != TripOrigin::wabp && is_unpowered(terminal)) {
     return;
   }
@@ -54,19 +54,25 @@ void Switchgear::trip_breaker(TerminalId terminal, TripOrigin origin, Timestamp 
   breaker.is_opening = true;
   timeline_.schedule_at(now + opening_time.value_or(get_opening_time(terminal)),
                         origin == TripOrigin::backup_relay ? timeline_.get_step() : get_opening_step(),
-                        [this, &breaker, operation_index, change_count = breaker.change_count] {
+                        [this, &breaker, operation_index, is_single_pole, change_count = breaker.change_count] {
                           if (breaker.change_count == change_count) {
-                            complete_trip(operation_index);
+                            complete_trip(operation_index, is_single_pole);
                           }
                         });
 }
 
-void Switchgear::complete_trip(std::size_t operation_index) {
+void Switchgear::complete_trip(std::size_t operation_index, bool is_single_pole) {
   BreakerOperation& operation = operations_[operation_index];
   operation.opened_at = timeline_.get_present();
   std::erase_if(last_openings_, [&](const auto& opening) { return opening.opened_at != operation.opened_at; });
   last_openings_.push_back(operation);
-  open_breaker(operation.breaker);
+  if (is_single_pole) {
+    breakers_[to_underlying(operation.breaker)].is_opening = false;
+    disturbances_.push_back({*operation.opened_at, *operation.opened_at});
+    solver_.open_pole(operation.breaker);
+  } else {
+    open_breaker(operation.breaker);
+  }
 }
 
 void Switchgear::open_breaker(TerminalId terminal) {
@@ -77,8 +83,12 @@ void Switchgear::open_breaker(TerminalId terminal) {
 }
 
 void Switchgear::close_breaker(TerminalId terminal) {
-  if (!solver_.is_breaker_closed(terminal) && !circuit_.is_switched_open(terminal) &&
-      !breakers_[to_underlying(terminal)].has_condition(BreakerCondition::locked_open)) {
+  if (solver_.has_open_pole(terminal)) {
+    breakers_[to_underlying(terminal)].changed_at = timeline_.get_present();
+    disturbances_.push_back({timeline_.get_present(), timeline_.get_present()});
+    solver_.set_breaker_closed(terminal, true);
+  } else if (!solver_.is_breaker_closed(terminal) && !circuit_.is_switched_open(terminal) &&
+             !breakers_[to_underlying(terminal)].has_condition(BreakerCondition::locked_open)) {
     move_breaker(terminal, true);
   }
 }
@@ -121,7 +131,7 @@ bool Switchgear::is_settled(TerminalId terminal) const {
   const Breaker& breaker = breakers_[to_underlying(terminal)];
   return solver_.is_breaker_closed(terminal) && !breaker.is_opening &&
          !breaker.has_condition(BreakerCondition::isolating) &&
-         (breaker.change_count == 0 || breaker.changed_at + kSettlingTime <= timeline_.get_present());
+         (breaker.changed_at == Tick{} || breaker.changed_at + kSettlingTime <= timeline_.get_present());
 }
 
 TripOrigin Switchgear::find_opening_origin(const std::vector<TerminalId>& preferred_breakers) const {

@@ -36,9 +36,10 @@ class Switchgear {
   Switchgear(const Plan& plan, Circuit& circuit, Timeline& timeline, NetworkSolver& solver,
              std::vector<BreakerOperation>& operations, std::vector<GridDisturbance>& disturbances, Random& random);
 
-  /// Records the trip signal, and opens the breaker after `opening_time`, which defaults to its own.
+  /// Records the trip signal, and opens the breaker after `opening_time`, which defaults to its own. With
+  /// `is_single_pole`, only phase A opens, until close_breaker().
   void trip_breaker(TerminalId terminal, TripOrigin origin, Timestamp now,
-                    std::optional<Duration> opening_time = std::nullopt);
+                    std::optional<Duration> opening_time = std::nullopt, bool is_single_pole = false);
   void open_breaker(TerminalId terminal);
   /// Has no effect on a breaker that is locked or switched open.
   void close_breaker(TerminalId terminal);
@@ -74,7 +75,7 @@ class Switchgear {
   };
 
   Tick::duration get_opening_step() const { return std::min(timeline_.get_step(), kMaxOpeningStep); }
-  void complete_trip(std::size_t operation_index);
+  void complete_trip(std::size_t operation_index, bool is_single_pole);
   void move_breaker(TerminalId terminal, bool is_closed);
   void schedule_return(TerminalId terminal, Duration delay);
   /// Returns `breaker`, and all breakers of the lines and transformers on its two sides.

@@ -107,6 +107,13 @@ class EventReader {
     read_bounded(reader_, "local_clear_ms", action.local_clear, kDelayBounds);
     read_bounded(reader_, "reclose_after_ms", action.reclose_after, kDelayBounds);
     reader_.read_optional("permanent", action.permanent);
+    if (reader_.read_optional("single_pole", action.single_pole) && action.single_pole) {
+      require_key(action.local_clear.has_value(), "single_pole", "local_clear_ms");
+      require_key(action.reclose_after >= 50ms, "single_pole", "reclose_after_ms of at least 50");
+    }
+    if (reader_.read_optional("fails_at_reclose", action.fails_at_reclose) && action.fails_at_reclose) {
+      require_key(action.local_clear && action.permanent, "fails_at_reclose", "local_clear_ms and permanent");
+    }
     reader_.read_optional("evolve_to", action.evolve_to);
     if (read_bounded(reader_, "evolve_after_ms", action.evolve_after, kDelayBounds)) {
       require_key(action.evolve_to.has_value(), "evolve_after_ms", "evolve_to");
@@ -134,6 +141,10 @@ class EventReader {
     read_bounded(reader_, "count", action.count, kCountBounds);
     read_duration(action);
     read_bounded(reader_, "zipf_exponent", action.zipf_exponent, kZipfBounds);
+    read_bounded(reader_, "local_clear_ms", action.local_clear, kDelayBounds);
+    if (read_bounded(reader_, "local_failure_percent", action.local_failure_percent, {0, 100})) {
+      require_key(action.local_clear.has_value(), "local_failure_percent", "local_clear_ms");
+    }
   }
 
   void read_keys(PowerSwingAction& action) { read_duration(action); }

@@ -71,6 +71,13 @@ TEST_F(Reports, ClearanceByMainProtectionIsNoMissAndMustPrecedeTheTripDelay) {
   expect_violation(Promise::p4, "outlasted the trip delay");
 }
 
+TEST_F(Reports, TripWithinTheTripDelayIsAViolation) {
+  add_leader_term();
+  add_trip();
+  record.description->topology.zones[0].settings.trip_delay = 100ms;
+  expect_violation(Promise::p6, "before its trip delay had run out");
+}
+
 TEST_F(Reports, ThePageListsOrders) {
   if (!is_browser_installed()) {
     GTEST_SKIP() << "chromium is not installed";

@@ -119,6 +119,32 @@ TEST_F(ReferenceGridTest, FaultIsEnergizedUntilItsLastEndOpens) {
   }
 }
 
+/// Compares with the textbook solution for one open conductor: the three sequence networks in parallel at the break.
+TEST(OpenPoleTest, CurrentsEqualThoseOfOneOpenConductor) {
+  for (const StationLayouts layouts : {StationLayouts::single, StationLayouts::mixed}) {
+    const Plan plan = make_scenario_plan({.substation_count = 12, .station_layouts = layouts}, 3, std::nullopt);
+    for (const ZoneConfig& zone : plan.zones) {
+      if (zone.kind != ZoneKind::line) {
+        continue;
+      }
+      const TerminalId breaker = zone.breakers.front().terminal;
+      NetworkSolver solver(plan, compute_operating_point(plan.grid));
+      solver.solve_network({});
+      const Complex load = solver.get_current(breaker)[1];
+      solver.open_pole(breaker);
+      solver.solve_network({});
+      const auto [zero, positive, negative] = solver.get_current(breaker);
+      EXPECT_LT(std::abs(zero + positive + negative), 1e-5) << zone.name;
+      // The grid has no phase shifter, so its positive and negative sequence impedances at the break are equal.
+      EXPECT_LT(std::abs(positive - load - negative), 1e-3 + 0.02 * std::abs(load)) << zone.name;
+      EXPECT_TRUE(solver.is_breaker_closed(breaker));
+      solver.set_breaker_closed(breaker, true);
+      solver.solve_network({});
+      EXPECT_LT(std::abs(solver.get_current(breaker)[1] - load), 1e-4) << zone.name;
+    }
+  }
+}
+
 void expect_plausible_operating_point(const Plan& plan) {
   NetworkSolver solver(plan, compute_operating_point(plan.grid));
   solver.solve_network({});

@@ -54,8 +54,89 @@ TEST_P(TripDelay, FaultThatOutlastsTheDelayIsTripped) {
   EXPECT_THAT(read_entries<RefusalEntry>(), testing::IsEmpty());
 }
 
+TEST_P(TripDelay, CurrentThatRemainsOnlyInThePhasorsIsNotTripped) {
+  simulate_fault(fmt::format(", local_clear_ms = {}", std::get<1>(GetParam()) - 2));
+  EXPECT_EQ(run.report.faults.at(0).outcome, FaultOutcome::cleared_by_main);
+  EXPECT_EQ(run.count_remote_trips(), 0);
+}
+
 INSTANTIATE_TEST_SUITE_P(Zones, TripDelay,
                          testing::Combine(testing::Values("line", "transformer", "bus"), testing::Values(100, 256)));
+
+/// Expects no violation, and no refusal but those with the reason `cleared_by_main`.
+SimulatedRun simulate_without_refusal(const std::string& text) {
+  const Scenario scenario = parse_scenario(text, "delay.toml");
+  SimulatedRun run{.record = simulate_scenario(scenario, make_plan(scenario)).record};
+  run.report = check_run(run.record, {.is_strict = true});
+  EXPECT_THAT(run.report.violations, testing::IsEmpty());
+  EXPECT_THAT(run.report.invalid_reasons, testing::IsEmpty());
+  run.record.final_logs.back().for_each_entry([&](const LogEntry& entry, ByteSpan /*bytes*/) {
+    if (const auto* refusal = std::get_if<RefusalEntry>(&entry)) {
+      EXPECT_EQ(refusal->refusal.reason, RefusalReason::cleared_by_main) << text;
+    }
+  });
+  return run;
+}
+
+class MainProtection : public testing::TestWithParam<std::tuple<std::string, int>> {
+ protected:
+  static SimulatedRun simulate_faults(const std::string& keys) {
+    const auto& [layouts, delay_ms] = GetParam();
+    return simulate_without_refusal(
+        fmt::format("seed = 4\nduration_ms = 3000\ngrid = {{substations = 8, station_layouts = '{}'}}\n"
+                    "protection.trip_delay_ms = {}\nevent = [{{at_ms = 300, action = 'fault', type = 'ag', repeat = 3, "
+                    "every_ms = 1100, local_clear_ms = 70, {}}}]",
+                    layouts, delay_ms, keys));
+  }
+};
+
+TEST_P(MainProtection, SinglePoleClearingAndReclosingCauseNoTrip) {
+  const SimulatedRun run = simulate_faults("single_pole = true, reclose_after_ms = 500");
+  EXPECT_EQ(run.count_outcomes(FaultOutcome::cleared_by_main), 3);
+  EXPECT_EQ(run.count_remote_trips(), 0);
+  const auto is_three_pole = [](const GridDisturbance& movement) { return movement.breaker.has_value(); };
+  EXPECT_EQ(std::ranges::count_if(run.record.grid.disturbances.value(), is_three_pole), 0);
+}
+
+TEST_P(MainProtection, FastRecloseOntoTheFaultHasItsOwnDelayAndRow) {
+  const SimulatedRun run = simulate_faults("single_pole = true, reclose_after_ms = 160, permanent = true");
+  EXPECT_EQ(run.count_outcomes(FaultOutcome::cleared_by_main), 3);
+  EXPECT_EQ(run.count_remote_trips(), 0);
+  for (const FaultReport& fault : run.report.faults) {
+    EXPECT_EQ(fault.later_stages.at(0).outcome, FaultOutcome::cleared_by_main);
+  }
+}
+
+TEST_P(MainProtection, RecloseThatMainProtectionMissesIsTripped) {
+  const SimulatedRun run = simulate_faults("reclose_after_ms = 160, permanent = true, fails_at_reclose = true");
+  EXPECT_EQ(run.count_outcomes(FaultOutcome::cleared_by_main), 3);
+  for (const FaultReport& fault : run.report.faults) {
+    EXPECT_EQ(fault.later_stages.at(0).outcome, FaultOutcome::on_time);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Layouts, MainProtection,
+                         testing::Values(std::tuple("single", 100), std::tuple("single", 256),
+                                         std::tuple("mixed", 100)));
+
+TEST(TripDelayInAStorm, OnlyTheFaultsThatMainProtectionMissesAreTripped) {
+  const Scenario scenario = parse_scenario(R"(
+seed = 2
+duration_ms = 1500
+grid.substations = 30
+protection.trip_delay_ms = 100
+event = [{at_ms = 0, action = "storm", count = 20, duration_ms = 1500, local_clear_ms = 95, local_failure_percent = 20}]
+)",
+                                           "storm.toml");
+  const RunRecord record = simulate_scenario(scenario, make_plan(scenario)).record;
+  const Report report = check_run(record);
+  EXPECT_THAT(report.violations, testing::IsEmpty());
+  for (std::size_t index = 0; index < report.faults.size(); ++index) {
+    const bool is_cleared = record.grid.faults[index].periods.front().cleared_by == TripOrigin::primary_relay;
+    EXPECT_EQ(report.faults[index].outcome, is_cleared ? FaultOutcome::cleared_by_main : FaultOutcome::on_time)
+        << index;
+  }
+}
 
 }  // namespace
 }  // namespace wabp
