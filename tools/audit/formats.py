@@ -21,7 +21,7 @@ SCHEMAS = {
     "Result": "substation:H verdict:B epoch:Q time:q",
     "Witnesses": "_:Q members:*H previous_members:*H",
     "FrameHeader": "_:B tick:tick epoch:Q",
-    "Frame": "tick:tick epoch:Q blocks:*Block",
+    "Frame": "tick:tick epoch:Q _:B blocks:*Block",
     "Command": "content:Proven _:*26s",
     "StagedDecision": "content:Proven",
     "Acknowledgement": "window:Window result:Result",

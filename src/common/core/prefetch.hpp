@@ -11,6 +11,8 @@ inline constexpr std::size_t kCacheLineSize = 64;
   for (std::size_t offset = 0; offset < size; offset += kCacheLineSize) {
     __builtin_prefetch(static_cast<const char*>(address) + offset);
   }
+  // g++ removes the calls of a function that only prefetches.
+  asm volatile("");
 }
 
 }  // namespace wabp

@@ -34,6 +34,8 @@ struct Frame {
   Tick tick;
   /// The sender's current epoch for the receiver's area.
   Epoch epoch{};
+  /// The records may decide a fault, so a busy master evaluates them first.
+  bool is_urgent = false;
   StaticVector<RecordBlock, kMaxFrameBlocks> blocks;
 };
 

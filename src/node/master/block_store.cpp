@@ -3,78 +3,72 @@
 namespace wabp {
 
 BlockStore::BlockStore(const std::vector<ZoneConfig>& zones) {
-  std::vector<NodeId> substations;
   for (const ZoneConfig& zone : zones) {
     for (const ZoneTerminal& member : zone.terminals) {
       const auto is_remote = [&](const ZoneTerminal& breaker) { return breaker.substation != member.substation; };
-      if (std::ranges::any_of(zone.breakers, is_remote) && indexes_.emplace(member.terminal, indexes_.size()).second) {
-        substations.push_back(member.substation);
+      if (std::ranges::any_of(zone.breakers, is_remote)) {
+        table_.add_terminal(member);
       }
     }
   }
-  terminals_.resize(substations.size());
-  for (std::size_t index = 0; index < substations.size(); ++index) {
-    terminals_[index].substation = substations[index];
-  }
+  terminals_.resize(table_.size());
+  headers_.resize(table_.size() * kBlockCount);
+  blocks_.resize(table_.size() * kBlockCount);
 }
 
-std::optional<std::size_t> BlockStore::Terminal::find_index(Tick tick) const {
-  std::optional<std::size_t> forwarded_index;
-  for (std::size_t age = 0; tick <= newest_tick && age < kBlockCount; ++age) {
-    const std::size_t index = (newest_index + kBlockCount - age) % kBlockCount;
-    const Header& header = headers[index];
+std::optional<std::size_t> BlockStore::find_slot(std::uint32_t terminal_index, Tick tick) const {
+  const Terminal& terminal = terminals_[terminal_index];
+  std::optional<std::size_t> forwarded_slot;
+  for (std::size_t age = 0; tick <= terminal.newest_tick && age < kBlockCount; ++age) {
+    const std::size_t slot = terminal_index * kBlockCount + (terminal.newest_position - age) % kBlockCount;
+    const Header& header = headers_[slot];
     if (tick > header.last_tick || tick + std::chrono::milliseconds{header.tick_count} <= header.last_tick) {
       continue;
     }
     if (!header.is_forwarded) {
-      return index;
+      return slot;
     }
-    forwarded_index = forwarded_index.value_or(index);
+    forwarded_slot = forwarded_slot.value_or(slot);
   }
-  return forwarded_index;
+  return forwarded_slot;
 }
 
 void BlockStore::add_block(std::optional<NodeId> source, Tick tick, const RecordBlock& block) {
-  const auto entry = indexes_.find(block.terminal);
-  if (entry == indexes_.end()) {
-    return;
-  }
-  Terminal& terminal = terminals_[entry->second];
-  if (source && source != terminal.substation) {
+  const std::optional<std::uint32_t> index = table_.find_index(block.terminal, source);
+  if (!index) {
     return;
   }
   const Header header{block.get_last_tick(tick), block.tick_count, !source};
-  if (const std::optional<std::size_t> index = terminal.find_index(header.last_tick)) {
-    const Header& stored = terminal.headers[*index];
+  if (const std::optional<std::size_t> slot = find_slot(*index, header.last_tick)) {
+    const Header& stored = headers_[*slot];
     const bool is_copy = stored.last_tick == header.last_tick && stored.tick_count == header.tick_count &&
-                         terminal.blocks[*index].bytes == block.bytes;
+                         blocks_[*slot].bytes == block.bytes;
     if (is_copy && (header.is_forwarded || !stored.is_forwarded)) {
       return;
     }
   }
-  terminal.newest_index = (terminal.newest_index + 1) % kBlockCount;
+  Terminal& terminal = terminals_[*index];
   terminal.newest_tick = std::max(terminal.newest_tick, header.last_tick);
-  terminal.headers[terminal.newest_index] = header;
-  terminal.blocks[terminal.newest_index] = block;
+  const std::size_t slot = *index * kBlockCount + ++terminal.newest_position % kBlockCount;
+  headers_[slot] = header;
+  // Unlike an assignment, this does not read the slot's previous sizes.
+  std::construct_at(&blocks_[slot], block);
 }
 
 void BlockStore::discard_blocks() {
-  for (Terminal& terminal : terminals_) {
-    terminal.newest_tick = Tick::min();
-    terminal.headers.fill({});
-  }
+  std::ranges::fill(terminals_, Terminal{});
+  std::ranges::fill(headers_, Header{});
 }
 
 RecordBlock BlockStore::get_block(Tick tick, const TerminalRecord& record) const {
-  if (const auto entry = indexes_.find(record.terminal); entry != indexes_.end()) {
-    const Terminal& terminal = terminals_[entry->second];
-    if (const std::optional<std::size_t> index = terminal.find_index(tick)) {
-      RecordBlock block = terminal.blocks[*index];
-      block.tick_offset = static_cast<std::int8_t>((terminal.headers[*index].last_tick - tick).count());
-      return block;
-    }
+  const std::optional<std::uint32_t> index = table_.find_index(record.terminal);
+  const std::optional<std::size_t> slot = index ? find_slot(*index, tick) : std::nullopt;
+  if (!slot) {
+    return encode_block(record);
   }
-  return encode_block(record);
+  RecordBlock block = blocks_[*slot];
+  block.tick_offset = static_cast<std::int8_t>((headers_[*slot].last_tick - tick).count());
+  return block;
 }
 
 }  // namespace wabp

@@ -1,10 +1,9 @@
 #pragma once
 
-#include <boost/unordered/unordered_flat_map.hpp>
 #include <vector>
 
-#include "common/core/config.hpp"
 #include "common/wire/record_block.hpp"
+#include "protection/decision/terminal_table.hpp"
 
 namespace wabp {
 
@@ -31,19 +30,19 @@ class BlockStore {
     bool is_forwarded = false;
   };
 
-  /// A ring buffer.
   struct Terminal {
-    NodeId substation{};
-    std::size_t newest_index = 0;
+    std::size_t newest_position = 0;
     Tick newest_tick = Tick::min();
-    std::array<Header, kBlockCount> headers;
-    std::array<RecordBlock, kBlockCount> blocks;
-
-    std::optional<std::size_t> find_index(Tick tick) const;
   };
 
-  boost::unordered_flat_map<TerminalId, std::size_t> indexes_;
+  /// Returns the index in `headers_` and `blocks_` of a block that holds `tick`.
+  std::optional<std::size_t> find_slot(std::uint32_t terminal_index, Tick tick) const;
+
+  TerminalTable table_;
   std::vector<Terminal> terminals_;
+  /// A ring buffer of kBlockCount for each terminal. These exceed the cache, so adding a new block reads neither.
+  std::vector<Header> headers_;
+  std::vector<RecordBlock> blocks_;
 };
 
 }  // namespace wabp

@@ -32,6 +32,7 @@ Master::Master(const MasterConfig& config, const KeyRing& keys, Transport& trans
       orders_(config, links_, endpoint_, detours_, log, start.time),
       refusals_(config, links_, endpoint_, log, start),
       coverage_(config, links_, log),
+      frame_scheduler_(config.area.substations.size() + config.area.tie_substations.size(), *this),
       engine_(config, start.time, *this, refusals_),
       trace_recorder_(config_.zones, log),
       dispatcher_(config, endpoint_, authority_, links_, engine_, blocks_, orders_, detours_, log),
@@ -142,7 +143,7 @@ void Master::on_dropped_datagram(ByteSpan datagram, Timestamp received_at) {
 void Master::dispatch_substation_messages(ByteSpan datagram, const Envelope& envelope, std::size_t link_index) {
   std::optional<Epoch> reported_epoch;
   const auto on_frame_message = [&](const Frame& frame) {
-    on_frame(envelope, link_index, frame);
+    frame_scheduler_.submit_frame(link_index, frame, envelope.received_at);
     reported_epoch = frame.epoch;
     return true;
   };
@@ -197,20 +198,24 @@ void Master::dispatch_peer_messages(ByteSpan datagram, const Envelope& envelope)
                                          [&](const auto& message) { return on_common_message(envelope, message); }});
 }
 
-void Master::on_frame(const Envelope& envelope, std::size_t link_index, const Frame& frame) {
+void Master::evaluate_frame(std::size_t link_index, const Frame& frame, Timestamp received_at) {
+  const NodeId source = links_.get_substation(link_index);
+  for (const RecordBlock& block : frame.blocks) {
+    engine_.prefetch_records(block.terminal, block.get_first_tick(frame.tick), block.get_last_tick(frame.tick));
+  }
   // The blocks come first, because a record may complete a decision whose command needs them.
   for (const RecordBlock& block : frame.blocks) {
-    blocks_.add_block(envelope.sender, frame.tick, block);
+    blocks_.add_block(source, frame.tick, block);
   }
   const bool is_valid = frame_decoder_.decode_frame(frame, [&](Tick tick, std::span<const TaggedRecord> records) {
-    engine_.on_records(envelope.sender, tick, records, envelope.received_at);
-    if (is_plausible_tick(tick, envelope.received_at)) {
-      frame_count_ += links_.on_records(link_index, tick, records, envelope.received_at) ? 1 : 0;
-      trace_recorder_.add_records(envelope.sender, tick, records);
+    engine_.on_records(source, tick, records, received_at);
+    if (is_plausible_tick(tick, received_at)) {
+      frame_count_ += links_.on_records(link_index, tick, records, received_at) ? 1 : 0;
+      trace_recorder_.add_records(source, tick, records);
     }
   });
   if (!is_valid) {
-    endpoint_.reject_datagram(DropCause::malformed, envelope.received_at);
+    endpoint_.reject_datagram(DropCause::malformed, received_at);
   }
 }
 
@@ -222,6 +227,10 @@ void Master::on_forwarded_evidence(const ForwardedEvidence& evidence, Timestamp 
       endpoint_.reject_datagram(DropCause::malformed, received_at);
       return;
     }
+    // The record would otherwise follow a gap.
+    if (const std::optional<NodeId> substation = engine_.find_substation(block.terminal)) {
+      frame_scheduler_.flush_link(*links_.find_index(*substation));
+    }
     records.push_back({*record});
     blocks_.add_block(std::nullopt, evidence.tick, block);
   }
@@ -229,6 +238,7 @@ void Master::on_forwarded_evidence(const ForwardedEvidence& evidence, Timestamp 
 }
 
 void Master::discard_records() {
+  frame_scheduler_.flush_all_links();
   engine_.discard_records();
   blocks_.discard_blocks();
 }
@@ -278,16 +288,18 @@ void Master::on_timer(const ClockReading& clock, Timestamp drained_until) {
   load_shedder_.on_timer(clock, drained_until);
   authority_.on_timer(now_,
                       clock_monitor_.is_good() && now_ - drained_until <= kMaxBacklog && !orders_.is_catching_up(now_));
+  frame_scheduler_.finish_iteration();
+  const Timestamp evaluated_until = std::min(drained_until, frame_scheduler_.get_oldest_receive_time());
   dispatcher_.on_timer(now_, drained_until);
-  process_refusals(drained_until);
+  process_refusals(evaluated_until);
   coverage_.on_timer(clock, reported_until_, engine_.get_last_disturbance_tick(),
                      clock_monitor_.is_approximately_right(), authority_);
   send_heartbeats();
-  trace_recorder_.on_timer(drained_until);
+  trace_recorder_.on_timer(evaluated_until);
   process_log();
   orders_.on_timer(now_);
   order_dispatcher_.on_timer(now_);
-  cache_warmer_.on_timer(clock, drained_until);
+  cache_warmer_.on_timer(clock, evaluated_until);
 }
 
 void Master::process_refusals(Timestamp drained_until) {
@@ -354,8 +366,9 @@ void Master::send_heartbeats() {
 }
 
 Timestamp Master::get_next_deadline() const {
+  const Duration max_sleep = frame_scheduler_.get_oldest_receive_time() == kNever ? 1ms : 0ms;
   return std::min(
-      {now_ + 1ms, authority_.get_next_deadline(), dispatcher_.get_next_deadline(), links_.get_next_deadline()});
+      {now_ + max_sleep, authority_.get_next_deadline(), dispatcher_.get_next_deadline(), links_.get_next_deadline()});
 }
 
 void Master::fill_status(MasterStatus& status) const {

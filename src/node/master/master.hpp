@@ -6,6 +6,7 @@
 #include "node/master/command_dispatcher.hpp"
 #include "node/master/coverage_recorder.hpp"
 #include "node/master/dry_run_sender.hpp"
+#include "node/master/frame_scheduler.hpp"
 #include "node/master/load_shedder.hpp"
 #include "node/master/order_dispatcher.hpp"
 #include "node/master/refusal_coordinator.hpp"
@@ -15,7 +16,7 @@
 namespace wabp {
 
 /// The state machine of one master. It does not allocate after construction.
-class Master final : public Node, private DecisionListener {
+class Master final : public Node, private DecisionListener, private FrameEvaluator {
  public:
   /// `config`, `transport` and `log` must outlive the master.
   Master(const MasterConfig& config, const KeyRing& keys, Transport& transport, LogService& log,
@@ -49,7 +50,7 @@ class Master final : public Node, private DecisionListener {
   /// Handles the messages that substations and the peer may both send; returns false for any other.
   template <class T>
   bool on_common_message(const Envelope& envelope, const T& message);
-  void on_frame(const Envelope& envelope, std::size_t link_index, const Frame& frame);
+  void evaluate_frame(std::size_t link_index, const Frame& frame, Timestamp received_at) override;
   void on_forwarded_evidence(const ForwardedEvidence& evidence, Timestamp received_at);
   void discard_records();
   bool on_acknowledgement(const Envelope& envelope, const Acknowledgement& acknowledgement);
@@ -78,6 +79,7 @@ class Master final : public Node, private DecisionListener {
   OrderReplicator orders_;
   RefusalCoordinator refusals_;
   CoverageRecorder coverage_;
+  FrameScheduler frame_scheduler_;
   FrameDecoder frame_decoder_;
   BlockStore blocks_{config_.zones};
   DecisionEngine engine_;

@@ -1,7 +1,5 @@
 #include "node/master/trace_recorder.hpp"
 
-#include <set>
-
 namespace wabp {
 namespace {
 
@@ -17,30 +15,18 @@ constexpr std::chrono::milliseconds kHistoryLength{512};
 }  // namespace
 
 TraceRecorder::TraceRecorder(const std::vector<ZoneConfig>& zones, LogService& log)
-    : log_(log), requests_(kMaxRequests) {
-  std::set<std::pair<NodeId, TerminalId>> members;
-  for (const ZoneConfig& zone : zones) {
-    for (const ZoneTerminal& member : zone.terminals) {
-      members.emplace(member.substation, member.terminal);
-    }
-  }
-  for (const auto& [substation, terminal] : members) {
-    terminals_.try_emplace(terminal, Terminal{substation, terminals_.size()});
-  }
-  slots_.resize(terminals_.size() * kHistoryLength.count());
-}
+    : log_(log), terminals_(zones), slots_(terminals_.size() * kHistoryLength.count()), requests_(kMaxRequests) {}
 
-TraceRecorder::Slot& TraceRecorder::get_slot(const Terminal& terminal, Tick tick) {
-  const std::size_t row = static_cast<std::size_t>(tick.time_since_epoch().count()) % kHistoryLength.count();
-  return slots_[row * terminals_.size() + terminal.index];
+TraceRecorder::Slot& TraceRecorder::get_slot(std::uint32_t terminal_index, Tick tick) {
+  constexpr std::size_t kSlotCount = kHistoryLength.count();
+  return slots_[terminal_index * kSlotCount + static_cast<std::size_t>(tick.time_since_epoch().count()) % kSlotCount];
 }
 
 void TraceRecorder::add_records(NodeId source, Tick tick, std::span<const TaggedRecord> records) {
   for (const TaggedRecord& tagged : records) {
     const TerminalRecord& record = tagged.record;
-    if (const auto entry = terminals_.find(record.terminal);
-        entry != terminals_.end() && entry->second.substation == source) {
-      get_slot(entry->second, tick) = {tick, {0, record.direction, record.flags, record.currents}};
+    if (const std::optional<std::uint32_t> index = terminals_.find_index(record.terminal, source)) {
+      get_slot(*index, tick) = {tick, {0, record.direction, record.flags, record.currents}};
     }
   }
 }
@@ -65,9 +51,9 @@ void TraceRecorder::on_timer(Timestamp drained_until) {
     return;
   }
   TraceEntry entry{request.window, request.terminal, request.first_tick};
-  const Terminal& terminal = terminals_.at(request.terminal);
+  const std::uint32_t index = *terminals_.find_index(request.terminal);
   for (std::chrono::milliseconds offset{}; offset < kTraceLength; ++offset) {
-    if (const Slot& slot = get_slot(terminal, entry.first_tick + offset); slot.tick == entry.first_tick + offset) {
+    if (const Slot& slot = get_slot(index, entry.first_tick + offset); slot.tick == entry.first_tick + offset) {
       entry.samples.emplace_back(slot.sample).offset_ms = static_cast<std::uint8_t>(offset.count());
     }
   }

@@ -1,9 +1,8 @@
 #pragma once
 
 #include <boost/circular_buffer.hpp>
-#include <boost/unordered/unordered_flat_map.hpp>
 
-#include "common/core/config.hpp"
+#include "protection/decision/terminal_table.hpp"
 #include "protocol/replication/log_service.hpp"
 
 namespace wabp {
@@ -30,21 +29,16 @@ class TraceRecorder {
     Tick first_tick;
   };
 
-  struct Terminal {
-    NodeId substation{};
-    std::size_t index = 0;
-  };
-
   struct Slot {
     Tick tick;
     TraceSample sample;
   };
 
-  Slot& get_slot(const Terminal& terminal, Tick tick);
+  Slot& get_slot(std::uint32_t terminal_index, Tick tick);
 
   LogService& log_;
-  boost::unordered_flat_map<TerminalId, Terminal> terminals_;
-  /// The slots of one tick are adjacent, and so are those of one substation within it.
+  TerminalTable terminals_;
+  /// A ring buffer for each terminal.
   std::vector<Slot> slots_;
   boost::circular_buffer<Request> requests_;
 };

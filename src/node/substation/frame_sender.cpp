@@ -244,6 +244,7 @@ TrafficClass FrameSender::select_traffic_class(Priority priority) const {
 void FrameSender::send_frame(Priority priority, Timestamp now) {
   std::array<std::uint8_t, kMaxPayloadSize> buffer;
   Encoder frame_encoder(buffer);
+  frame_.is_urgent = priority == Priority::immediate;
   frame_encoder.write_with_type_code(frame_);
   frame_.blocks.clear();
   TrafficClass traffic_class = select_traffic_class(priority);

@@ -91,8 +91,8 @@ void DecisionEngine::add_zone(const ZoneConfig& zone, const WindowTracker& track
   }
   selected_count_ = 0;
   for (const TaggedRecord& tagged : records) {
-    const std::optional<std::uint32_t> index = store_.find_index(tagged.record.terminal);
-    if (!index || (source && *source != store_.get_substation(*index))) {
+    const std::optional<std::uint32_t> index = store_.find_index(tagged.record.terminal, source);
+    if (!index) {
       ++counters_.foreign_record_count;
       continue;
     }
@@ -106,12 +106,27 @@ void DecisionEngine::add_zone(const ZoneConfig& zone, const WindowTracker& track
   const std::span<const std::uint32_t> selected_zones(selected_zones_.data(), selected_count_);
   for (const std::uint32_t zone_index : selected_zones) {
     activities_[zone_index].is_selected = false;
-    prefetch_bytes(&zones_[zone_index], sizeof(Zone));
-    __builtin_prefetch(&zone_configs_[zone_index].kind);
-    __builtin_prefetch(&zone_configs_[zone_index].settings);
-  }
-  for (const std::uint32_t zone_index : selected_zones) {
     update_zone(zone_index, tick, received_at);
+  }
+}
+
+void DecisionEngine::prefetch_records(TerminalId terminal, Tick first_tick, Tick last_tick) const {
+  const std::optional<std::uint32_t> index = store_.find_index(terminal);
+  if (!index) {
+    return;
+  }
+  store_.prefetch_records(*index, first_tick, last_tick);
+  const std::uint32_t zone_index = terminal_zones_[*index].branch;
+  if (zone_index == zones_.size()) {
+    return;
+  }
+  prefetch_bytes(&zones_[zone_index], sizeof(Zone));
+  __builtin_prefetch(&zone_configs_[zone_index].kind);
+  __builtin_prefetch(&zone_configs_[zone_index].settings);
+  for (const std::uint32_t other : zones_[zone_index].terminal_indexes) {
+    if (other != *index) {
+      store_.prefetch_records(other, first_tick, std::min(last_tick, store_.get_newest_tick(other)));
+    }
   }
 }
 
@@ -160,6 +175,12 @@ void DecisionEngine::update_zone(std::uint32_t zone_index, Tick tick, Timestamp 
   last_disturbance_tick_ = std::max(last_disturbance_tick_, tick);
   Zone& zone = zones_[zone_index];
   const auto records = find_zone_records(zone, tick);
+  // The records of different substations may be evaluated in another order than they arrived in.
+  for (std::size_t index = 0; index < records.size(); ++index) {
+    if (records[index] != nullptr) {
+      received_at = std::max(received_at, store_.get_receive_time(zone.terminal_indexes[index], tick));
+    }
+  }
   const std::optional<Window> window = zone.tracker.on_records(tick, as_span(records), received_at);
   last_fault_tick_ = std::max(last_fault_tick_, zone.tracker.get_last_fault_tick());
   if (window && collect_evidence(zone, tick, evidence_)) {

@@ -51,6 +51,9 @@ class DecisionEngine {
   void on_records(std::optional<NodeId> source, Tick tick, std::span<const TaggedRecord> records,
                   Timestamp received_at);
 
+  /// Starts loading into the cache what on_records() needs for these ticks of `terminal`.
+  void prefetch_records(TerminalId terminal, Tick first_tick, Tick last_tick) const;
+
   /// Reports refusals. Every record received before `drained_until` has been passed to on_records(). Call it at least
   /// every few milliseconds.
   void on_timer(Timestamp drained_until, bool is_clock_good = true);
@@ -84,6 +87,12 @@ class DecisionEngine {
 
   /// Returns nullptr if the record never arrived or is older than the store keeps; see RecordStore.
   const TerminalRecord* find_record(TerminalId terminal, Tick tick) const;
+
+  /// Returns nullopt if `terminal` is in none of the area's zones.
+  std::optional<NodeId> find_substation(TerminalId terminal) const {
+    const std::optional<std::uint32_t> index = store_.find_index(terminal);
+    return index ? std::optional(store_.get_substation(*index)) : std::nullopt;
+  }
 
   /// Returns the terminal's newest tick, and its record or nullptr.
   std::pair<Tick, const TaggedRecord*> find_newest_record(TerminalId terminal) const {

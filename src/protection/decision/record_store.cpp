@@ -11,19 +11,8 @@ constexpr Duration kSilenceTimeout = 70ms;
 
 }  // namespace
 
-RecordStore::RecordStore(const std::vector<ZoneConfig>& zones) {
-  for (const ZoneConfig& zone : zones) {
-    for (const ZoneTerminal& member : zone.terminals) {
-      const std::size_t id = to_underlying(member.terminal);
-      indexes_.resize(std::max(indexes_.size(), id + 1), kNoIndex);
-      if (indexes_[id] == kNoIndex) {
-        indexes_[id] = terminals_.size();
-        terminals_.push_back({.substation = member.substation});
-      }
-    }
-  }
-  slots_.resize(terminals_.size() * kTickCount);
-}
+RecordStore::RecordStore(const std::vector<ZoneConfig>& zones)
+    : table_(zones), terminals_(table_.size()), slots_(table_.size() * kTickCount) {}
 
 bool RecordStore::add_record(std::uint32_t index, Tick tick, const TaggedRecord& record, bool is_forwarded,
                              Timestamp received_at) {
@@ -32,11 +21,10 @@ bool RecordStore::add_record(std::uint32_t index, Tick tick, const TaggedRecord&
     return false;
   }
   slot.tick = tick;
+  slot.received_at = received_at;
   slot.is_forwarded = is_forwarded;
   // Unlike an assignment, this does not read the slot's previous sizes.
   std::construct_at(&slot.record, record);
-  // The store exceeds the cache.
-  prefetch_bytes(&slots_[get_slot_index(index, tick + 1ms)], sizeof(Slot));
   Terminal& terminal = terminals_[index];
   terminal.newest_tick = std::max(terminal.newest_tick, tick);
   if (!is_forwarded) {
@@ -44,6 +32,12 @@ bool RecordStore::add_record(std::uint32_t index, Tick tick, const TaggedRecord&
     terminal.is_degraded = record.record.is_degraded();
   }
   return true;
+}
+
+void RecordStore::prefetch_records(std::uint32_t index, Tick first_tick, Tick last_tick) const {
+  for (Tick tick = first_tick; tick <= last_tick; tick += 1ms) {
+    prefetch_bytes(&slots_[get_slot_index(index, tick)], sizeof(Slot));
+  }
 }
 
 void RecordStore::discard_records() {

@@ -3,8 +3,8 @@
 #include <optional>
 #include <vector>
 
-#include "common/core/config.hpp"
 #include "common/core/prefetch.hpp"
+#include "protection/decision/terminal_table.hpp"
 
 namespace wabp {
 
@@ -15,17 +15,19 @@ class RecordStore {
 
   std::size_t get_terminal_count() const { return terminals_.size(); }
 
-  std::optional<std::uint32_t> find_index(TerminalId terminal) const {
-    const std::uint32_t id = to_underlying(terminal);
-    return id < indexes_.size() && indexes_[id] != kNoIndex ? std::optional(indexes_[id]) : std::nullopt;
+  std::optional<std::uint32_t> find_index(TerminalId terminal, std::optional<NodeId> source = {}) const {
+    return table_.find_index(terminal, source);
   }
 
-  NodeId get_substation(std::uint32_t index) const { return terminals_[index].substation; }
+  NodeId get_substation(std::uint32_t index) const { return table_.get_substation(index); }
 
   Tick get_newest_tick(std::uint32_t index) const { return terminals_[index].newest_tick; }
 
   /// Returns false for a duplicate. A record from its source replaces a forwarded one, never the reverse.
   bool add_record(std::uint32_t index, Tick tick, const TaggedRecord& record, bool is_forwarded, Timestamp received_at);
+
+  /// The store exceeds the processor's caches.
+  void prefetch_records(std::uint32_t index, Tick first_tick, Tick last_tick) const;
 
   /// Keeps get_newest_tick().
   void discard_records();
@@ -37,13 +39,17 @@ class RecordStore {
     return tick <= terminals_[index].newest_tick && slot.tick == tick ? &slot.record : nullptr;
   }
 
+  /// Requires that find_record() finds the record.
+  Timestamp get_receive_time(std::uint32_t index, Tick tick) const {
+    return slots_[get_slot_index(index, tick)].received_at;
+  }
+
   /// Returns whether the terminal's substation has stopped delivering its records.
   bool is_silent(std::uint32_t index, Timestamp now) const;
   /// Returns whether the terminal's last record had bad quality or a failed instrument.
   bool is_degraded(std::uint32_t index) const { return terminals_[index].is_degraded; }
 
  private:
-  static constexpr std::uint32_t kNoIndex = UINT32_MAX;
   /// The records of one tick of a zone may arrive this many ticks apart.
   static constexpr std::size_t kTickCount = 64;
 
@@ -52,12 +58,12 @@ class RecordStore {
     /// Comparing with it avoids reading a slot that is not in the cache.
     Tick newest_tick;
     bool is_degraded = false;
-    NodeId substation{};
   };
 
   /// Aligned so that one of its cache lines holds only the checkpoints of a long trip delay.
   struct alignas(kCacheLineSize) Slot {
     Tick tick = Tick::min();
+    Timestamp received_at;
     bool is_forwarded = false;
     alignas(kCacheLineSize / 2) TaggedRecord record;
   };
@@ -66,7 +72,7 @@ class RecordStore {
     return index * kTickCount + static_cast<std::size_t>(tick.time_since_epoch().count()) % kTickCount;
   }
 
-  std::vector<std::uint32_t> indexes_;
+  TerminalTable table_;
   std::vector<Terminal> terminals_;
   std::vector<Slot> slots_;
 };

@@ -63,6 +63,11 @@ bool has_other_core(const TerminalRecord* end) { return end->cores && end->cores
 
 bool violates_current_law(const ZoneSettings& settings, ZoneRecords records, bool prefers_other_core, double level) {
   const bool has_shunt = std::ranges::any_of(records, [](const auto* end) { return end->line_voltages.has_value(); });
+  // Integers settle the many branches that carry only a through current.
+  if (!has_shunt && std::ranges::none_of(records, has_other_core) &&
+      !exceeds_pickup(make_reporting_settings(settings), records, static_cast<int>(level * kDropoutPercent))) {
+    return false;
+  }
   return std::ranges::any_of(std::array{0, 1, 2}, [&](std::size_t phase) {
     StaticVector<Phasor, kMaxZoneTerminals> currents;
     for (const TerminalRecord* end : records) {

@@ -105,6 +105,17 @@ TEST_F(DecisionEngineTest, DecidesOnceWhenTheLastRequiredRecordArrives) {
   EXPECT_GT(engine.get_last_fault_tick(), window.start + 60ms);
 }
 
+TEST_F(DecisionEngineTest, TakesTheLatestReceiveTimeIfRecordsAreEvaluatedOutOfOrder) {
+  run_engine(10ms);
+  apply_line_fault();
+  for (const LineRecords& records : model.advance_time(10ms)) {
+    deliver_frame(records, 1, NodeId{1}, records.tick + 2500us);
+    deliver_frame(records, 0, NodeId{0}, records.tick + 2ms);
+  }
+  ASSERT_THAT(decisions, SizeIs(1));
+  EXPECT_EQ(last_evidence_at, last_evidence.tick + 2500us);
+}
+
 class LastResortTest : public DecisionEngineTest {
  protected:
   /// Raises each of `conductances_pu` to `final_pu` too slowly to disturb a terminal.
