@@ -7,9 +7,9 @@
 #include "platform/runtime/clock.hpp"
 #include "testbed/clock/elastic_clock.hpp"
 #include "testbed/launcher/core_balancer.hpp"
+#include "testbed/launcher/cpu_usage.hpp"
 #include "testbed/launcher/grid_processes.hpp"
 #include "testbed/launcher/host_files.hpp"
-#include "testbed/launcher/host_load.hpp"
 #include "testbed/launcher/link_emulator.hpp"
 #include "testbed/launcher/node_deployment.hpp"
 #include "testbed/launcher/node_process.hpp"
@@ -233,7 +233,7 @@ class HostAgent {
   }
 
   void handle_request(const BeginScenario& request) {
-    initial_steal_time_ = read_steal_time();
+    initial_cpu_sample_ = read_cpu_sample(get_process_groups());
     initial_clock_hold_time_ = read_clock_hold_time();
     if (!setup_.is_distributed()) {
       monitor_substation_cores();
@@ -374,6 +374,19 @@ class HostAgent {
     return process_ids;
   }
 
+  ProcessGroups get_process_groups() const {
+    ProcessGroups groups{{"emulator", emulator_.get_process_ids()}};
+    for (const auto& [id, node] : nodes_) {
+      if (const std::optional<pid_t> process_id = node.get_process_id()) {
+        groups[get_node(setup_.plan, id).is_master ? "master" : "substation"].push_back(*process_id);
+      }
+    }
+    for (const ChildProcess& distributor : distributors_) {
+      groups["distributor"].push_back(distributor.get_id());
+    }
+    return groups;
+  }
+
   void record_peak_memory() {
     std::map<std::string, double> peaks_mb;
     for (const auto& [id, node] : nodes_) {
@@ -387,6 +400,9 @@ class HostAgent {
 
   /// The network stops first, so that the nodes' exits cause no handover.
   void stop_processes(const StopRun& request) {
+    const ProcessGroups groups = get_process_groups();
+    const std::vector<HostMeasurement> cpu_usage =
+        compute_cpu_usage(initial_cpu_sample_, read_cpu_sample(groups), groups);
     emulator_.broadcast_request(request);
     if (streaming_) {
       streaming_->stop_heartbeats(request);
@@ -399,7 +415,7 @@ class HostAgent {
       }
     }
     std::this_thread::sleep_until(request.at);
-    host_record_.measurements.push_back({"steal_time_ms", to_milliseconds(read_steal_time() - initial_steal_time_)});
+    std::ranges::copy(cpu_usage, std::back_inserter(host_record_.measurements));
     if (is_clock_elastic()) {
       const Duration hold_time = std::max(read_clock_hold_time() - initial_clock_hold_time_, Duration{});
       host_record_.measurements.push_back({"clock_hold_time_ms", to_milliseconds(hold_time)});
@@ -445,7 +461,7 @@ class HostAgent {
   std::multimap<Timestamp, std::function<void()>> scheduled_actions_;
   Duration next_exit_check_{};
   Duration exits_due_at_{};
-  Duration initial_steal_time_{};
+  CpuSample initial_cpu_sample_;
   Duration initial_clock_hold_time_{};
   bool is_starting_ = true;
   bool has_started_daemons_ = false;

@@ -1,6 +1,5 @@
 #include "testbed/launcher/host_load.hpp"
 
-#include <unistd.h>
 #include <fstream>
 
 namespace wabp {
@@ -20,8 +19,6 @@ std::int64_t read_integer_field(const char* path, int field_index) {
 }  // namespace
 
 int count_other_runnable_threads() { return std::max(static_cast<int>(read_integer_field("/proc/loadavg", 3)) - 1, 0); }
-
-Duration read_steal_time() { return read_integer_field("/proc/stat", 8) * (Duration{1s} / ::sysconf(_SC_CLK_TCK)); }
 
 std::optional<WaitTotals> read_wait_totals(pid_t process_id) {
   WaitTotals totals;

@@ -117,6 +117,13 @@ void LinkEmulator::start_delay_line(RunSetup& setup) {
   }));
 }
 
+std::vector<pid_t> LinkEmulator::get_process_ids() const {
+  std::vector<pid_t> process_ids;
+  std::ranges::transform(pools_, std::back_inserter(process_ids),
+                         [](const WorkerProcess& pool) { return pool.process.get_id(); });
+  return process_ids;
+}
+
 void LinkEmulator::broadcast_request(const EmulatorRequest& request) {
   for (WorkerProcess& pool : pools_) {
     pool.channel.send_message(request);

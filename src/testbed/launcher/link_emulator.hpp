@@ -22,6 +22,7 @@ class LinkEmulator {
   std::map<NodeId, SocketAddress> start_shards(RunSetup& setup);
 
   std::size_t get_shard_count() const { return shard_count_; }
+  std::vector<pid_t> get_process_ids() const;
 
   void broadcast_request(const EmulatorRequest& request);
   void send_request(NodeId source, const EmulatorRequest& request);
