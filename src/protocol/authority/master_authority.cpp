@@ -390,7 +390,7 @@ void MasterAuthority::send_bids(Timestamp now) {
   timers_.bid_sent_at = now;
   was_replaceable_holder_ = is_latest_holder() && can_peer_take_over_;
   const bool is_urgent = !staged_targets_.empty() || is_holding(now) || is_granted_by_any(now);
-  next_bid_at_ = now + (is_urgent ? area_.authority.bid_interval : get_idle_bid_interval(area_.authority));
+  next_bid_at_ = now + (is_urgent ? get_bid_interval() : get_idle_bid_interval(area_.authority));
 }
 
 void MasterAuthority::send_membership_proposals(Timestamp now) {

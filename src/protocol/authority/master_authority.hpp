@@ -136,6 +136,8 @@ class MasterAuthority {
   void record_stall(Timestamp now);
   void review_lease(Timestamp now);
   Duration get_delay_tail() const { return std::max(round_trip_tail_.get_tail(), stall_tail_.get_tail()); }
+  /// Grows with the requested timeout, up to the idle interval.
+  Duration get_bid_interval() const;
   Duration compute_quorum_round_trip() const;
   /// See WatchdogPage::set_stall_threshold().
   Duration get_stall_threshold(Timestamp now) const;

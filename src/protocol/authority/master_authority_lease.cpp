@@ -7,6 +7,8 @@ namespace {
 
 /// A tail above this value shows a noisy host or network.
 constexpr Duration kNoisyTail = 2ms;
+/// Bids more frequent than this only load a host that is already slow.
+constexpr int kBidsPerRequestedTimeout = 6;
 
 /// A small tail is jitter, which is bounded. Stalls and queues are often over twice as long as their tail.
 Duration compute_timeout(Duration tail) { return std::max(2 * tail, 3 * tail - kNoisyTail); }
@@ -34,6 +36,13 @@ void MasterAuthority::review_lease(Timestamp now) {
   // After a crash, the witnesses' grants must end before the watchdog's does.
   const Duration max_timeout = get_max_grant_length(area_) - kMarginAboveTimeout - compute_quorum_round_trip();
   requested_timeout_ = std::max(std::min(compute_timeout(get_delay_tail()), max_timeout), Duration{});
+  // The next bid's claim must cover the bid interval, which may have grown.
+  renew_watchdog_lease(now, is_area_disturbed_);
+}
+
+Duration MasterAuthority::get_bid_interval() const {
+  return std::clamp(requested_timeout_ / kBidsPerRequestedTimeout, area_.authority.bid_interval,
+                    get_idle_bid_interval(area_.authority));
 }
 
 Duration MasterAuthority::compute_quorum_round_trip() const {

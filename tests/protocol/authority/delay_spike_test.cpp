@@ -100,6 +100,30 @@ TEST_F(DelaySpike, StallsOfBothMastersStopCausingLapses) {
   EXPECT_EQ(count_handovers(), handover_count);
 }
 
+TEST_F(DelaySpike, LongLeaseNeedsAQuarterOfTheBids) {
+  const auto count_holder_bids = [&] {
+    int bid_count = 0;
+    area.alter_message = [&](std::size_t /*sender*/, const AuthorityMessage& message) {
+      const auto* bid = std::get_if<Bid>(&message);
+      bid_count += bid != nullptr && bid->holds_authority ? 1 : 0;
+    };
+    EXPECT_EQ(measure_vacancy(100ms), Duration{});
+    area.alter_message = {};
+    return bid_count / std::ssize(witnesses);
+  };
+  EXPECT_NEAR(count_holder_bids(), 200, 1);
+  run_spikes(5);
+  EXPECT_NEAR(count_holder_bids(), 50, 1);
+}
+
+TEST_F(DelaySpike, CrashUnderALongLeaseIsOnTimeThroughTheWatchdog) {
+  area.enable_watchdogs();
+  area.run_for(1s);
+  run_spikes(5);
+  ASSERT_GT(get_lease().grant_margin, 10ms);
+  EXPECT_LE(run_crash().value(), 5ms);
+}
+
 TEST_F(DelaySpike, PlannedHandoverWithExtendedGrantsLeavesNoVacancy) {
   run_spikes(5);
   ASSERT_TRUE(area.get_master(area.find_holder().value()).request_handover(area.get_time()));
