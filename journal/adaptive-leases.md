@@ -75,7 +75,26 @@ Real processes, 10 substations and 100 faults under `tools/inject_stalls.py --st
 No run has shown what lease a quiet real host gets, and none used several machines.
 
 The launcher still lowers the bid rate on a machine with few cores. There the bids themselves are the load, which a longer lease does not remove: on two busy cores, 24 of 40 faults were on time at the default rate and 37 with the preset (one run each).
-A bid interval that adapts would replace it, but the watchdog's commitment of two intervals would then delay the handover after each crash.
+It also saves CPU in idle areas and on the elastic clock, where no stall shows, so it stayed when the bid interval began to adapt.
+
+## A bid interval that adapts
+
+On 32 busy machines, a holder sent 10,000 bids a second under a lease of over 20 ms, and they were most of the load of each witness and of an idle master ([measurements](where-the-time-goes.md)).
+I had rejected a longer interval, because the watchdog's lease of two intervals delays the handover after a crash. That was wrong where it matters: the watchdog's grant needs a path delay to reach a breaker anyway, so a lease of 4 ms delays
+only targets that are nearer than that, and those have 11 ms to spare.
+
+The interval is now a sixth of the requested timeout, between the setting and the idle interval of 2 ms. Every test for a paused master already allowed for that interval; a longer one would have needed them all changed, for another 5% of a storm's datagrams.
+
+| Noisy model, seeds 5301 to 5303, 1,200 faults | Fixed | Adaptive |
+|---|---|---|
+| Bids a second from the holder | 10,000 | 2,500 |
+| Missed; of those at the stage `authority`; handovers | 137; 19; 64 | 141; 23; 62 |
+| With 37 process kills: interrupted faults missed; the others | 15; 202 | 14; 181 |
+
+The model charges nothing for a datagram, so it shows only that the change costs little. In `spec/grants.pml` a bid that is not sent is a lost one, and `spec/peer_grant.pml` lets a master extend its watchdog's lease to a decision's deadline at any time, so both
+already cover the change, and both were run again.
+
+The misses at the stage `substation` are now traced. Of 41 in one run, 29 were commands that reached a stalled substation, and 12 were withheld by the interlock.
 
 ## Fewer and smaller grants
 
