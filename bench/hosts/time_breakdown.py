@@ -12,7 +12,7 @@ from pathlib import Path
 from typing import Any
 
 Json = dict[str, Any]
-Measure = Callable[[Json], float]
+Measure = Callable[[Json], Any]
 
 PERCENTILES = (50, 90, 99, 100)
 CPU_SHARES = ("user", "kernel", "disk", "steal", "idle", "master", "substation", "emulator", "distributor")
