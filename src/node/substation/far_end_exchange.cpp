@@ -3,13 +3,16 @@
 #include <utility>
 
 #include "protection/rule/fault_rule.hpp"
+#include "protection/rule/persistence.hpp"
 
 namespace wabp {
 namespace {
 
-/// Without a command, the records of 4 to 12 ticks after an onset are sent: those that precede the first persistent
-/// one, and enough later ones for a zero crossing and a lost datagram.
-constexpr std::uint32_t kUnsolicitedOnsetAges = (1U << 13U) - (1U << 4U);
+/// Without a command, the records of 2 to 11 ticks after an onset are sent: early enough for a reply to arrive with the
+/// first persistent one, and long enough for a zero crossing.
+constexpr std::uint32_t kUnsolicitedOnsetAges = (1U << 12U) - (1U << 2U);
+/// From a far end's record with a new differential to the last record that is sent in reply.
+constexpr Duration kReplyTime = 10ms;
 /// After a command, the records of this many earlier ticks are sent too. Each covers kLatestTickCount ticks.
 constexpr int kBacklogCount = 3;
 /// With such a change of the voltage, the fault is so near that the terminal sends whatever its direction is.
@@ -32,7 +35,7 @@ FarEndExchange::FarEndExchange(const SubstationConfig& config) {
     for (const ZoneTerminal& member : zone.terminals) {
       const auto terminal = std::ranges::find(config.terminals, member.terminal, &TerminalConfig::id);
       if (terminal == config.terminals.end()) {
-        far_ends_.push_back({member});
+        far_ends_.push_back({zone.id, member});
       } else if (!destinations.empty()) {
         const auto bus = std::ranges::find(config.buses, terminal->bus, &BusConfig::id);
         local_ends_.push_back({zone.id, static_cast<std::size_t>(terminal - config.terminals.begin()),
@@ -83,7 +86,7 @@ bool FarEndExchange::is_command_open(Tick tick) const {
   return std::ranges::any_of(local_ends_, [tick](const LocalEnd& end) { return tick <= end.command_deadline; });
 }
 
-bool FarEndExchange::on_message(NodeId sender, const FarEndRecord& message) {
+bool FarEndExchange::on_message(NodeId sender, const FarEndRecord& message, const RecordHistory& history) {
   const auto end = std::ranges::find_if(far_ends_, [&](const FarEnd& candidate) {
     return candidate.member.terminal == message.record.terminal && candidate.member.substation == sender;
   });
@@ -92,6 +95,17 @@ bool FarEndExchange::on_message(NodeId sender, const FarEndRecord& message) {
   }
   end->messages[get_slot(message.tick, end->messages.size())] = message;
   ++received_count_;
+  // A substation that has not computed that tick yet has had no change that would wake it.
+  const std::span<const TerminalRecord> local_records = history.find_records(message.tick);
+  StaticVector<const TerminalRecord*, kMaxZoneTerminals> records{&message.record};
+  for (const LocalEnd& local_end : local_records.empty() ? std::span<LocalEnd>{} : local_ends_) {
+    if (local_end.zone == end->zone) {
+      records.push_back(&local_records[local_end.terminal_index]);
+    }
+  }
+  if (has_new_differential(as_span(records))) {
+    on_command(end->zone, message.tick + kReplyTime);
+  }
   return true;
 }
 

@@ -21,8 +21,9 @@ class FarEndExchange {
                         Timestamp now);
   /// Sends every record of `zone` up to `deadline`, because its far ends may be holding a command.
   void on_command(ZoneId zone, Timestamp deadline);
-  /// Returns false if `sender` does not have that terminal in one of this substation's branches.
-  bool on_message(NodeId sender, const FarEndRecord& message);
+  /// Returns false if `sender` does not have that terminal in one of this substation's branches. An end that measures
+  /// no onset, such as an open one, begins to send when a message shows a new differential.
+  bool on_message(NodeId sender, const FarEndRecord& message, const RecordHistory& history);
   void discard_records();
 
   /// Returns nullptr unless the record has been received.
@@ -48,6 +49,7 @@ class FarEndExchange {
     bool is_backlog_due = false;
   };
   struct FarEnd {
+    ZoneId zone{};
     ZoneTerminal member;
     std::array<FarEndRecord, 16> messages{};
   };

@@ -65,7 +65,7 @@ bool Substation::on_message(const Envelope& envelope, AreaMember* master_area, c
       }
     }
   } else if constexpr (std::is_same_v<T, FarEndRecord>) {
-    const bool is_expected = station_.far_ends.on_message(envelope.sender, message);
+    const bool is_expected = station_.far_ends.on_message(envelope.sender, message, station_.history);
     for (const auto& member : members_) {
       member->process_waiting_commands(now_);
     }

@@ -10,6 +10,14 @@ namespace wabp {
 using Instant = std::size_t;
 inline constexpr Instant kEarlierInstant = kLatestTickCount;
 
+inline IntegerPhasor sum_phase(ZoneRecords records, std::size_t phase) {
+  IntegerPhasor sum;
+  for (const TerminalRecord* record : records) {
+    sum += decode_phase(record->currents, phase);
+  }
+  return sum;
+}
+
 /// Returns the peak of the current from which the record's samples are the change. A saturated CT loses that current
 /// too, which is a change of either sign.
 inline std::int64_t get_reference_peak(const TerminalRecord& record, std::size_t phase) {

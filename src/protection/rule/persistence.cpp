@@ -21,11 +21,7 @@ constexpr std::int64_t kMaxHiddenLossMultiple = 2;
 constexpr std::int64_t kThroughRetentionPercent = 95;
 
 std::int64_t compute_phasor_magnitude(ZoneRecords records, std::size_t phase) {
-  IntegerPhasor phasor;
-  for (const TerminalRecord* record : records) {
-    phasor += decode_phase(record->currents, phase);
-  }
-  return compute_magnitude(phasor);
+  return compute_magnitude(sum_phase(records, phase));
 }
 
 /// Returns `percent` of the differential's largest phasor, but at least kMinFlowingCurrent.
@@ -184,6 +180,13 @@ bool has_differential_outlasted_pulse(const ZoneSettings& settings, ZoneRecords 
     }
   }
   return false;
+}
+
+bool has_new_differential(ZoneRecords records) {
+  return std::ranges::any_of(std::array<std::size_t, kPhaseCount>{0, 1, 2}, [records](std::size_t phase) {
+    const std::int64_t earlier = std::abs(InstantCurrents(records, kEarlierInstant, phase).get_differential());
+    return std::abs(InstantCurrents(records, 0, phase).get_differential()) > 2 * (get_pickup_current({}) + earlier);
+  });
 }
 
 bool may_be_ended_pulse(ZoneRecords records) {

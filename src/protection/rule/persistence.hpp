@@ -50,6 +50,9 @@ inline bool is_differential_persistent(const ZoneSettings& settings, const Evide
   return is_differential_persistent(settings, as_span(list_records(evidence)));
 }
 
+/// Returns whether the instantaneous sum of `records` exceeds twice the default pickup, and has begun within 7 ticks.
+bool has_new_differential(ZoneRecords records);
+
 /// Returns whether a branch's differential may be that of a pulse which has ended. No record may be missing.
 bool may_be_ended_pulse(ZoneRecords records);
 

@@ -56,7 +56,7 @@ void CommandReplay::process_commands(Tick tick, const DecisionEngine& engine) {
     const auto& [source, destination, message, sent_at] = datagrams_.front();
     // A replay may omit substations.
     if (const auto station = stations_.find(destination); station != stations_.end()) {
-      station->second.far_ends.on_message(source, message);
+      station->second.far_ends.on_message(source, message, station->second.history);
     }
   }
   for (ReplayedCommand& command : commands_) {

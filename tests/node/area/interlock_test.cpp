@@ -76,6 +76,32 @@ TEST_F(InterlockTest, FarEndsRecordsReleaseTheFirstCommand) {
   }
 }
 
+TEST_F(InterlockTest, EndWithoutAnOnsetRepliesBeforeItsCommandArrives) {
+  AreaHarness reference(kFaultEvent);
+  reference.run_for(600ms);
+  const ZoneId zone = reference.read_entries<DecisionEntry>(reference.get_holder()).at(0).decision.window.zone;
+  get_host(plan.zones.at(to_underlying(zone)).terminals.at(0).substation).alter_measurement =
+      [](Measurement& measurement) {
+        for (BusMeasurement& bus : measurement.buses) {
+          bus.increment = {};
+        }
+        for (TerminalMeasurement& terminal : measurement.terminals) {
+          terminal.increment = terminal.second_core.value().increment = {};
+        }
+      };
+  for (const NodeId substation : area.substations) {
+    for (const NodeId master : area.masters) {
+      extra_delays[{substation, master}] = extra_delays[{master, substation}] = 3ms;
+    }
+  }
+  run_for(600ms);
+  const std::vector<CommandEntry> executions = find_commands(Verdict::executed);
+  ASSERT_EQ(executions.size(), 2);
+  for (const CommandEntry& execution : executions) {
+    EXPECT_EQ(execution.interlock_wait.value, Duration{});
+  }
+}
+
 TEST_F(InterlockTest, LaterEvidenceReleasesEndsThatCannotReachEachOther) {
   alter_datagram = [](std::vector<std::uint8_t>& datagram) {
     if (datagram.at(kHeaderSize) == FarEndRecord::kTypeCode) {
