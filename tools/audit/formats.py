@@ -123,8 +123,11 @@ DURATION_MARKER = 0xFF
 RECORD_PREFIX_SIZE = 28
 CHECKPOINT_SIZE = 11
 CHECKPOINT_COUNT_BITS = 0x0F
-# The bit of the checkpoints' count that announces the end state and the omitted breakers, and their sizes.
-ANNOUNCED_FIELD_SIZES = [(0x20, 1), (0x10, 4)]
+HAS_END_STATE_BIT = 0x20
+HAS_END_VOLTAGES_BIT = 0x80
+END_VOLTAGES_SIZE = 2
+HAS_OMITTED_BREAKERS_BIT = 0x10
+OMITTED_BREAKERS_SIZE = 4
 HAS_LINE_VOLTAGES_BIT = 0x80
 LINE_VOLTAGES_SIZE = 6
 VOLTAGE_ANGLE_SIZE = 2
@@ -186,7 +189,9 @@ class Decoder:
         start = self.offset
         step_size = 0
         count_byte = self.read_value("B")
-        self.read_bytes(sum(size for bit, size in ANNOUNCED_FIELD_SIZES if count_byte & bit))
+        if count_byte & HAS_END_STATE_BIT and self.read_value("B") & HAS_END_VOLTAGES_BIT:
+            self.read_bytes(END_VOLTAGES_SIZE)
+        self.read_bytes(OMITTED_BREAKERS_SIZE if count_byte & HAS_OMITTED_BREAKERS_BIT else 0)
         for _ in range(count_byte & CHECKPOINT_COUNT_BITS):
             if self.read_bytes(CHECKPOINT_SIZE)[0] & HAS_VOLTAGE_ANGLE_BIT:
                 self.read_bytes(VOLTAGE_ANGLE_SIZE)

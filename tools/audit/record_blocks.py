@@ -33,7 +33,8 @@ RECORD_FIELDS = {
     "rising_current": Optional(Aggregate([Array(BYTE_CODE, 3)])), "breaker_digest": Optional(Array("B", 3)),
     "unit_skew": BYTE_CODE, "monitor_state": Aggregate(["?", "?"]),
     "samples": Optional(Aggregate(["B", Array(Array("b", 3), 3), Array("b", 3)], has_exponent=True)),
-    "end": Aggregate(["B", "?", "?", "?", "?", "?"]), "omitted_breakers": Aggregate(["I"]),
+    "end": Aggregate(["B", "?", "?", "?", "?", "B", "B", Array("B", 2)]),
+    "omitted_breakers": Aggregate(["I"]),
 }
 CHECKPOINT = Aggregate(["B", Aggregate(["B", Array("b", 6), "b", "b", "B"], has_exponent=True),
                         Aggregate([Array("B", 2)])])
@@ -41,8 +42,8 @@ PLAIN_MARKER = 1
 MAX_SHIFT = 15
 MAX_LANE_COUNT = 8
 CHECKPOINT_INTERVAL_MS = 32
-# The bit of the encoded EndState for each of its fields.
-END_STATE_SHIFTS = (0, 5, 6, 7, 3, 4)
+# The bit of the encoded EndState for each of its first fields.
+END_STATE_SHIFTS = (0, 5, 3, 4, 6)
 
 
 def list_members(kind: Any) -> list[Any]:
@@ -279,9 +280,12 @@ def pack_record(record: dict[str, Any], checkpoints: list[bytes]) -> bytes:
                  | get_bit("breaker_digest", 5) | get_bit("rising_current", 6) | get_bit("cores", 7))
     count = (len(checkpoints) | get_bit("omitted_breakers", 4) | get_bit("end", 5) | get_bit("has_bus_mismatch", 6)
              | get_bit("line_voltages", 7))
-    end = sum(value << shift for value, shift in zip(record["end"], END_STATE_SHIFTS))
+    *flags, voltage_change, voltage_dip, (own_side, opposite_side) = record["end"]
+    end_voltages = bytes([voltage_change, voltage_dip | own_side << 4 | opposite_side << 6])
+    end = sum(value << shift for value, shift in zip(flags, END_STATE_SHIFTS)) | any(end_voltages) << 7
     parts = [bytes([direction]), *map(pack_field, ("flags", "since_age", "bus_age")),
              bytes([currents[0] | record["unit_skew"][0] << 4]), currents[1:], bytes([count, end] if end else [count]),
+             end_voltages if any(end_voltages) else b"",
              pack_field("omitted_breakers") if get_bit("omitted_breakers", 0) else b"",
              *(bytes([item[0] | 0x80]) + item[1:] if any(item[-2:]) else item[:-2] for item in checkpoints),
              pack_field("voltages") if currents[-1] & 0x80 else b"",

@@ -88,10 +88,13 @@ enum class Verdict : std::uint8_t {
   not_persistent,
   /// The breaker-failure stage was valid, but an open disconnector separates the substation's breakers from the fault.
   isolated,
+  /// The same, but neither the currents nor the voltages prove whether a disconnector separates them. None was tripped.
+  position_unproven,
 };
 BOOST_DESCRIBE_ENUM(Verdict, executed, duplicate, past_deadline, window_closed, stale_epoch, unproven_epoch,
                     config_mismatch, incomplete_evidence, forged_evidence, rule_not_satisfied, bad_clock, blocked,
-                    partly_blocked, shadow, orders_unknown, trip_output_failed, interrupted, not_persistent, isolated)
+                    partly_blocked, shadow, orders_unknown, trip_output_failed, interrupted, not_persistent, isolated,
+                    position_unproven)
 
 /// A duration that earlier releases did not store. Unless it is 0, it is encoded after kMarker, which is no Verdict.
 /// The next field must therefore be a Verdict.

@@ -68,4 +68,10 @@ inline Phasor compute_reference_rotation(double frequency_hz, Timestamp time) {
 
 inline double sum_norms(const ThreePhase& phasors) { return compute_complex_power(phasors, phasors).real(); }
 
+/// Returns the root sum square of the positive and negative sequences, which no vector group changes.
+inline double get_aerial_magnitude(const ThreePhase& phasors) {
+  const auto& [a, b, c] = phasors;
+  return std::sqrt(std::norm(a - b) + std::norm(b - c) + std::norm(c - a)) / 3;
+}
+
 }  // namespace wabp

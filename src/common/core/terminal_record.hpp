@@ -8,6 +8,7 @@
 
 #include "common/core/alignment_fields.hpp"
 #include "common/core/current_samples.hpp"
+#include "common/core/end_state.hpp"
 #include "common/core/enum_names.hpp"
 #include "common/core/identifiers.hpp"
 #include "common/core/protection_settings.hpp"
@@ -207,25 +208,6 @@ struct MonitorState {
   bool is_starting = false;
 
   bool operator==(const MonitorState&) const = default;
-};
-
-/// A terminal's relation to the switchgear at its end of a line or transformer.
-struct EndState {
-  /// 1 plus the index in ZoneConfig::ends, or 0 if the zone has none.
-  std::uint8_t number = 0;
-  /// A disconnector between the terminal and its element reads open, and no current has contradicted that.
-  bool is_isolated = false;
-  /// Only with TerminalFlag::breaker_failed: the stage omits the ZoneConfig::far_breakers of this terminal, or of the
-  /// opposite one.
-  bool omits_far_breakers = false;
-  bool omits_opposite_far_breakers = false;
-  /// The end's disconnectors read closed, but no current has recently passed them.
-  bool is_unproven = false;
-  /// The end takes part in the present disturbance: the sum of its currents has changed, or its element is the only
-  /// source of its voltage.
-  bool is_coupled = false;
-
-  bool operator==(const EndState&) const = default;
 };
 
 /// Bit `index`: the trip omits ZoneConfig::busbar_breakers[`index`], which is on a healthy busbar.

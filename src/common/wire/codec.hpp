@@ -69,7 +69,7 @@ struct EncodedCheckpoints {
 };
 inline constexpr std::uint8_t kHasLineVoltagesBit = 1U << 7U;
 inline constexpr std::uint8_t kHasBusMismatchBit = 1U << 6U;
-/// TerminalRecord::end follows the count, in one byte.
+/// TerminalRecord::end follows the count, in one or three bytes.
 inline constexpr std::uint8_t kHasEndStateBit = 1U << 5U;
 /// TerminalRecord::omitted_breakers follows that.
 inline constexpr std::uint8_t kHasOmittedBreakersBit = 1U << 4U;
@@ -77,8 +77,11 @@ static_assert(kMaxCheckpoints < kHasOmittedBreakersBit);
 inline constexpr std::uint8_t kIsUnprovenBit = 1U << 3U;
 inline constexpr std::uint8_t kIsCoupledBit = 1U << 4U;
 inline constexpr std::uint8_t kIsIsolatedBit = 1U << 5U;
-inline constexpr std::uint8_t kOmitsFarBreakersBit = 1U << 6U;
-inline constexpr std::uint8_t kOmitsOppositeFarBreakersBit = 1U << 7U;
+inline constexpr std::uint8_t kHasThroughCurrentBit = 1U << 6U;
+/// EndState::voltage_change follows, and a byte with the dip and, in two bits each, the failure's sides.
+inline constexpr std::uint8_t kHasEndVoltagesBit = 1U << 7U;
+inline constexpr unsigned kOwnSideShift = 4;
+inline constexpr unsigned kOppositeSideShift = 6;
 
 /// TerminalRecord::samples, with the direction that they have displaced.
 struct EncodedSamples {
@@ -98,6 +101,8 @@ inline void initialize_optional_fields(TerminalRecord& record, const EncodedDire
 /// Returns whether the encoding of `record` below decodes. A record from a block may break its rules.
 inline bool is_storable(const TerminalRecord& record) {
   return !(record.rising_current && record.breaker_digest) && record.end.number <= kMaxZoneSubstations &&
+         record.end.voltage_dip <= EndState::kMaxDip &&
+         std::ranges::max(record.end.failure_sides) <= FailureSide::omitted &&
          record.currents.exponent < kUnitSkewFactor && record.unit_skew.code < UnitSkew::kLevelsUs.size() &&
          (!record.samples || record.samples->exponent <= CurrentSamples::kMaxExponent);
 }
@@ -239,10 +244,18 @@ class Encoder {
   }
 
   void write(EndState end) {
+    const auto dip_byte =
+        static_cast<std::uint8_t>(end.voltage_dip | to_underlying(end.failure_sides[0]) << kOwnSideShift |
+                                  to_underlying(end.failure_sides[1]) << kOppositeSideShift);
+    const bool has_voltages = end.voltage_change != 0 || dip_byte != 0;
     write(static_cast<std::uint8_t>(end.number | (end.is_unproven ? kIsUnprovenBit : 0) |
                                     (end.is_coupled ? kIsCoupledBit : 0) | (end.is_isolated ? kIsIsolatedBit : 0) |
-                                    (end.omits_far_breakers ? kOmitsFarBreakersBit : 0) |
-                                    (end.omits_opposite_far_breakers ? kOmitsOppositeFarBreakersBit : 0)));
+                                    (end.has_through_current ? kHasThroughCurrentBit : 0) |
+                                    (has_voltages ? kHasEndVoltagesBit : 0)));
+    if (has_voltages) {
+      write(end.voltage_change);
+      write(dip_byte);
+    }
   }
 
   void write(const Checkpoint& checkpoint) {
@@ -427,13 +440,19 @@ class Decoder {
 
   void read(EndState& end) {
     const auto byte = read_value<std::uint8_t>();
+    const bool has_voltages = (byte & kHasEndVoltagesBit) != 0;
+    const std::uint8_t voltage_change = has_voltages ? read_value<std::uint8_t>() : 0;
+    const std::uint8_t dip_byte = has_voltages ? read_value<std::uint8_t>() : 0;
     end = {static_cast<std::uint8_t>(byte % kIsUnprovenBit),
            (byte & kIsIsolatedBit) != 0,
-           (byte & kOmitsFarBreakersBit) != 0,
-           (byte & kOmitsOppositeFarBreakersBit) != 0,
            (byte & kIsUnprovenBit) != 0,
-           (byte & kIsCoupledBit) != 0};
-    check_condition(byte != 0 && end.number <= kMaxZoneSubstations);
+           (byte & kIsCoupledBit) != 0,
+           (byte & kHasThroughCurrentBit) != 0,
+           voltage_change,
+           static_cast<std::uint8_t>(dip_byte & EndState::kMaxDip),
+           {static_cast<FailureSide>(dip_byte >> kOwnSideShift & 3U),
+            static_cast<FailureSide>(dip_byte >> kOppositeSideShift)}};
+    check_condition(byte != 0 && end.number <= kMaxZoneSubstations && has_voltages == (voltage_change + dip_byte > 0));
   }
 
   void read(Checkpoint& checkpoint) {

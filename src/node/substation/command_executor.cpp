@@ -246,9 +246,10 @@ Verdict CommandExecutor::trip_breakers(const ZoneConfig& zone, const ProvenDecis
   if (content.is_shadow || order_receiver_.get_orders().is_shadow_mode()) {
     return Verdict::shadow;
   }
-  if (are_far_breakers_isolated(zone, content.decision, station_.config,
-                                station_.history.find_records(evidence.tick))) {
-    return Verdict::isolated;
+  if (const FarConnection connection = find_far_connection(zone, content.decision, evidence, station_.config,
+                                                           station_.history.find_records(evidence.tick));
+      connection != FarConnection::connected) {
+    return connection == FarConnection::separated ? Verdict::isolated : Verdict::position_unproven;
   }
   bool has_blocked = false;
   bool has_tripped = false;

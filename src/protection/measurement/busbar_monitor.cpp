@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "common/core/errors.hpp"
+#include "common/core/phasor_math.hpp"
 #include "common/core/terminal_ratings.hpp"
 #include "protection/measurement/bus_sample.hpp"
 #include "protection/measurement/record_encoding.hpp"
@@ -21,6 +22,10 @@ constexpr Duration kMaxBusbarReferenceAge = 500ms;
 constexpr int kSelectionTickCount = 2;
 /// The fault of a second busbar gets a window once that of the first has left the phasors.
 constexpr int kReselectionTickCount = 10;
+/// Outlasts the settling of the phasors after any event.
+constexpr int kSwitchingSampleCount = 4;
+/// The errors of two class 3P VTs.
+constexpr double kBusbarVoltageTolerancePu = 0.1;
 
 OmittedBreakers omit_unselected(std::span<const std::size_t> listed_bays, const BusbarSelection& selection) {
   OmittedBreakers omitted;
@@ -121,6 +126,7 @@ void BusbarMonitor::select_voltages(Measurement& measurement, std::span<const Te
     if (std::exchange(read_connections_[index], busbars) != busbars) {
       connections_[index] = busbars;
       position_change_tick_ = measurement.tick;
+      unreported_switching_start_ = Tick::max();
     }
     if (layout_.bays[index].coupled_busbar) {
       continue;
@@ -143,9 +149,10 @@ void BusbarMonitor::swap_foreign_records(std::size_t busbar, std::span<TerminalR
 }
 
 void BusbarMonitor::read_currents(const Measurement& measurement, std::span<const TerminalRecord> records) {
-  are_cts_linear_ = std::ranges::all_of(
-      bays_, [&](const Bay& bay) { return records[bay.terminal_index].get_nonlinear_phases() == 0; });
+  nonlinear_phases_ = 0;
   for (std::size_t index = 0; index < bays_.size(); ++index) {
+    nonlinear_phases_ |= records[bays_[index].terminal_index].get_nonlinear_phases();
+    open_bays_[index] = records[bays_[index].terminal_index].direction == Direction::open;
     if (bays_[index].terminal_index < measurement.terminals.size()) {
       const TerminalMeasurement& first = measurement.terminals[bays_[index].terminal_index];
       const CoreMeasurement& second = first.second_core && first.second_core->is_valid ? *first.second_core : first;
@@ -154,6 +161,25 @@ void BusbarMonitor::read_currents(const Measurement& measurement, std::span<cons
                                          : std::array<ThreePhase, 2>{};
     }
   }
+}
+
+void BusbarMonitor::compare_voltages(const Measurement& measurement) {
+  for (std::size_t first = 0; first < layout_.busbar_count; ++first) {
+    for (std::size_t second = 0; second < layout_.busbar_count; ++second) {
+      const auto [lower, higher] = std::minmax(bus_indices_[first], bus_indices_[second]);
+      separate_busbars_[first][second] =
+          higher < measurement.buses.size() && measurement.buses[lower].is_valid &&
+          measurement.buses[higher].is_valid &&
+          get_max_magnitude(subtract_phasors(measurement.buses[lower].voltage, measurement.buses[higher].voltage)) >
+              kBusbarVoltageTolerancePu;
+    }
+  }
+}
+
+BusbarEvidence BusbarMonitor::make_evidence(const References& references, bool is_settled) const {
+  return {read_connections_, references.older, currents_,
+          nonlinear_phases_, is_settled,       unreported_switching_start_ != Tick::max(),
+          open_bays_,        separate_busbars_};
 }
 
 /// Returns the record of a bay whose BusMonitor has found a fault, or else a mismatch.
@@ -177,8 +203,25 @@ bool BusbarMonitor::References::add_sample(Tick sample_tick, const BayCurrents& 
   return true;
 }
 
+/// A bay's transfer unbalances the busbars while both of its selectors are closed. If the bay has no load, that is the
+/// only sign, so it holds until an input changes.
+void BusbarMonitor::detect_unreported_switching(Tick tick) {
+  const bool is_mismatch = nonlinear_phases_ == 0 && tick > position_change_tick_ + kFilterSettlingTime &&
+                           !(are_busbars_balanced(layout_, read_connections_, currents_) &&
+                             are_busbars_balanced(layout_, read_connections_, currents_, &quiet_references_.older));
+  mismatch_sample_count_ = is_mismatch ? std::min(mismatch_sample_count_ + 1, kSwitchingSampleCount) : 0;
+  if (mismatch_sample_count_ == kSwitchingSampleCount) {
+    unreported_switching_start_ = std::min(unreported_switching_start_, tick);
+  }
+  if (unreported_switching_start_ != Tick::max() && !has_unloaded_bay(layout_, currents_, open_bays_)) {
+    unreported_switching_start_ = Tick::max();
+  }
+}
+
 void BusbarMonitor::update_reference(Tick tick, std::span<const TerminalRecord> records) {
-  recent_references_.add_sample(tick, currents_);
+  if (recent_references_.add_sample(tick, currents_)) {
+    detect_unreported_switching(tick);
+  }
   const bool is_picked_up =
       std::ranges::any_of(bays_, [&](const Bay& bay) { return records[bay.terminal_index].is_picked_up(); });
   // The phasors take a cycle to follow the currents of new positions.
@@ -199,8 +242,9 @@ void BusbarMonitor::update_reference(Tick tick, std::span<const TerminalRecord> 
 
 /// Returns whether `fault_` is the present one.
 bool BusbarMonitor::update_fault(Tick tick, const TerminalRecord& leading) {
-  const std::optional<BusbarSelection> selection =
-      select_faulted_busbars(layout_, {read_connections_, recent_references_.older, currents_, are_cts_linear_});
+  const std::optional<BusbarSelection> selection = select_faulted_busbars(
+      layout_, make_evidence(recent_references_,
+                             tick > recent_references_.tick + kBusbarReferenceInterval + kFilterSettlingTime));
   candidate_tick_count_ = std::exchange(candidate_, selection) == selection ? candidate_tick_count_ + 1 : 1;
   if (!leading.has_flag(TerminalFlag::bus_faulted)) {
     return false;
@@ -231,8 +275,7 @@ void BusbarMonitor::update_failure(Tick tick, FailureZone& zone, TerminalRecord&
     const std::optional<BusbarSelection> selection =
         fault_ && fault_->last_tick == tick
             ? get_adjacent_busbars(layout_, fault_->selection.connections, zone.bay)
-            : select_adjacent_busbars(
-                  layout_, {read_connections_, quiet_references_.older, currents_, are_cts_linear_, false}, zone.bay);
+            : select_adjacent_busbars(layout_, make_evidence(quiet_references_, true), zone.bay);
     zone.omitted = selection ? std::optional(omit_unselected(zone.listed_bays, *selection)) : std::nullopt;
   }
   record.omitted_breakers = zone.omitted.value_or(OmittedBreakers{});
@@ -244,6 +287,7 @@ void BusbarMonitor::update_failure(Tick tick, FailureZone& zone, TerminalRecord&
 void BusbarMonitor::update_records(const Measurement& measurement, std::span<TerminalRecord> records) {
   const Tick tick = measurement.tick;
   read_currents(measurement, records);
+  compare_voltages(measurement);
   const TerminalRecord* leading = find_leading_record(records);
   const bool is_faulted = leading != nullptr && update_fault(tick, *leading);
   if (leading == nullptr) {

@@ -28,8 +28,9 @@ class BusbarMonitor {
   /// is unknown is not flagged as proven, so it is refused.
   void update_records(const Measurement& measurement, std::span<TerminalRecord> records);
 
-  /// Returns since when the load currents have contradicted the position inputs, or Tick::max().
-  Tick get_mismatch_start() const { return mismatch_start_; }
+  /// Returns since when the load currents have contradicted the position inputs, or have left an unloaded bay's in
+  /// doubt; otherwise Tick::max().
+  Tick get_mismatch_start() const { return std::min(mismatch_start_, unreported_switching_start_); }
 
  private:
   struct Bay {
@@ -74,7 +75,10 @@ class BusbarMonitor {
   void add_bay(const SubstationConfig& config, std::size_t terminal_index);
   void add_zones(const SubstationConfig& config);
   void read_currents(const Measurement& measurement, std::span<const TerminalRecord> records);
+  void compare_voltages(const Measurement& measurement);
+  BusbarEvidence make_evidence(const References& references, bool is_settled) const;
   const TerminalRecord* find_leading_record(std::span<const TerminalRecord> records) const;
+  void detect_unreported_switching(Tick tick);
   void update_reference(Tick tick, std::span<const TerminalRecord> records);
   bool update_fault(Tick tick, const TerminalRecord& leading);
   void update_failure(Tick tick, FailureZone& zone, TerminalRecord& record) const;
@@ -90,12 +94,19 @@ class BusbarMonitor {
   /// `read_connections_`, unless the currents have identified a bay whose inputs are wrong.
   BayConnections connections_{};
   BayCurrents currents_{};
-  bool are_cts_linear_ = true;
+  /// See BusbarEvidence.
+  unsigned nonlinear_phases_ = 0;
+  BaySet open_bays_;
+  std::array<BusbarSet, kMaxBusbars> separate_busbars_{};
   /// The latest of a balanced zone, for a bus fault.
   References recent_references_;
   /// From before the present disturbance, for a breaker failure.
   References quiet_references_;
   Tick position_change_tick_;
+  /// Consecutive samples of `recent_references_` that contradicted the position inputs.
+  int mismatch_sample_count_ = 0;
+  /// Since when an unloaded bay may be on another busbar than its inputs show, or Tick::max().
+  Tick unreported_switching_start_ = Tick::max();
   Tick mismatch_start_ = Tick::max();
   std::optional<BusbarSelection> candidate_;
   int candidate_tick_count_ = 0;

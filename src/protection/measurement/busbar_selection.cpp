@@ -1,6 +1,7 @@
 #include "protection/measurement/busbar_selection.hpp"
 
 #include <algorithm>
+#include <limits>
 #include <numeric>
 #include <utility>
 
@@ -14,6 +15,15 @@ namespace {
 constexpr double kBusbarSumErrorRatio = 0.05;
 /// A bay's load shows its busbar from this multiple of BusbarLayout::tolerance_pu.
 constexpr double kMinBayLoadRatio = 2;
+/// And a coupler's load shows a tie, which takes at least a third of it.
+constexpr double kMinCouplerLoadRatio = 3.5;
+/// A coupler's path has a breaker and a disconnector to each busbar, so it has over twice the impedance of one
+/// selector. A position that reads closed is overruled only with a wider margin.
+constexpr double kMinCouplerImpedanceRatio = 1.5;
+constexpr double kMinOverrulingImpedanceRatio = 0.5;
+constexpr double kMaxCouplerImpedanceRatio = 20;
+/// Of the tolerance of a sum: what the errors of linear CTs can hide of a tie's current.
+constexpr double kTieErrorShare = 0.5;
 
 /// Busbars that bays tie to each other, or a bay that is on no busbar.
 struct BusbarPart {
@@ -56,22 +66,36 @@ BusbarParts divide_busbars(const BusbarLayout& layout, const BayConnections& con
   return parts;
 }
 
-/// With one failed instrument, all first cores or all second cores are right. Tests the change from `reference` if
-/// there is one, which removes the errors of the load currents.
+constexpr std::array<std::size_t, 2> kCoreIndexes{0, 1};
+
+struct PartSum {
+  ThreePhase current{};
+  std::array<double, 3> tolerances_pu{};
+};
+
+/// Sums the changes from `reference` if there is one, which removes the errors of the load currents.
+PartSum sum_part_currents(const BusbarLayout& layout, const BusbarPart& part, std::size_t core,
+                          const BayCurrents& currents, const BayCurrents* reference = nullptr) {
+  PartSum sum;
+  sum.tolerances_pu.fill(layout.tolerance_pu);
+  for (std::size_t bay = 0; bay < layout.bays.size(); ++bay) {
+    for (std::size_t phase = 0; (part.leaving_bays[bay] || part.entering_bays[bay]) && phase < sum.current.size();
+         ++phase) {
+      const Phasor current = currents[bay][core][phase] - (reference != nullptr ? (*reference)[bay][core][phase] : 0);
+      sum.current[phase] += part.leaving_bays[bay] ? current : -current;
+      sum.tolerances_pu[phase] =
+          std::max(sum.tolerances_pu[phase], layout.tolerance_pu + kBusbarSumErrorRatio * get_magnitude(current));
+    }
+  }
+  return sum;
+}
+
+/// With one failed instrument, all first cores or all second cores are right.
 bool is_busbar_part_balanced(const BusbarLayout& layout, const BusbarPart& part, const BayCurrents& currents,
                              const BayCurrents* reference = nullptr) {
-  return std::ranges::any_of(std::array{0, 1}, [&](std::size_t core) {
-    ThreePhase sum{};
-    double largest_pu = 0;
-    for (std::size_t bay = 0; bay < layout.bays.size(); ++bay) {
-      if (part.leaving_bays[bay] || part.entering_bays[bay]) {
-        const ThreePhase current =
-            subtract_phasors(currents[bay][core], reference != nullptr ? (*reference)[bay][core] : ThreePhase{});
-        sum = part.leaving_bays[bay] ? add_phasors(sum, current) : subtract_phasors(sum, current);
-        largest_pu = std::max(largest_pu, get_max_magnitude(current));
-      }
-    }
-    return get_max_magnitude(sum) <= layout.tolerance_pu + kBusbarSumErrorRatio * largest_pu;
+  return std::ranges::any_of(kCoreIndexes, [&](std::size_t core) {
+    const PartSum sum = sum_part_currents(layout, part, core, currents, reference);
+    return get_max_magnitude(sum.current) <= std::ranges::max(sum.tolerances_pu);
   });
 }
 
@@ -94,38 +118,145 @@ void visit_alternatives(const BusbarLayout& layout, const BayConnections& connec
   }
 }
 
-/// A real tie carries no current while its bay's and a coupler's currents are in the ratio of the busbars' impedances,
-/// as those of parallel circuits can be. Returns whether the load is in the same ratio as the fault's currents.
-bool may_tie_be_idle(const BusbarLayout& layout, const BusbarEvidence& evidence, std::size_t bay) {
-  // A tie takes about a third of the deviation from that ratio.
-  constexpr double kTieShare = 1.0 / 3;
+bool has_load(const BusbarLayout& layout, const BayCurrents& currents, std::size_t bay,
+              double min_ratio = kMinBayLoadRatio) {
+  return std::ranges::any_of(currents[bay], [&](const ThreePhase& current) {
+    return get_max_magnitude(current) > min_ratio * layout.tolerance_pu;
+  });
+}
+
+/// Returns whether a current leaves `part` in a phase whose CTs are linear. It must not be that of a tie which has
+/// opened since the reference: the phasors then pass from the reference's sum to zero, in the circle of that diameter.
+bool has_lasting_sum(const BusbarLayout& layout, const BusbarPart& part, const BusbarEvidence& evidence) {
+  return std::ranges::all_of(kCoreIndexes, [&](std::size_t core) {
+    const ThreePhase center =
+        scale_phasors(sum_part_currents(layout, part, core, evidence.reference).current, evidence.is_settled ? 0 : 0.5);
+    const PartSum sum = sum_part_currents(layout, part, core, evidence.currents);
+    return std::ranges::any_of(std::array{0U, 1U, 2U}, [&](unsigned phase) {
+      return (evidence.nonlinear_phases >> phase & 1U) == 0 &&
+             get_magnitude(sum.current[phase] - center[phase]) >
+                 get_magnitude(center[phase]) + sum.tolerances_pu[phase];
+    });
+  });
+}
+
+/// Returns whether the present currents show that a tie still joins the parts into which `untied` divides `busbars`.
+bool is_tie_conducting(const BusbarLayout& layout, const BusbarEvidence& evidence, const BayConnections& untied,
+                       BusbarSet busbars) {
+  BusbarParts parts = divide_busbars(layout, untied);
+  parts.erase(std::remove_if(parts.begin(), parts.end(),
+                             [&](const BusbarPart& part) { return (part.busbars & busbars).none(); }),
+              parts.end());
+  return parts.size() == 1 ||
+         std::ranges::all_of(parts, [&](const BusbarPart& part) { return has_lasting_sum(layout, part, evidence); });
+}
+
+/// A closed interval of the impedance of a coupler's path over that of a selector.
+struct ImpedanceRatios {
+  double lowest = 0;
+  double highest = kMaxCouplerImpedanceRatio;
+
+  bool is_empty() const { return lowest > highest; }
+
+  /// Keeps the ratios at which a tie carries at most `tie_pu`. It takes half of the difference between `bay_current`
+  /// and the ratio times `coupler_current`, which both enter the bay's busbar.
+  void restrict_to_idle_tie(Phasor bay_current, Phasor coupler_current, double tie_pu) {
+    const double norm = std::max(std::norm(coupler_current), std::numeric_limits<double>::epsilon());
+    const double center = project_phasor(bay_current, coupler_current) / norm;
+    const double squared_radius = center * center + (4 * tie_pu * tie_pu - std::norm(bay_current)) / norm;
+    lowest = std::max(lowest, center - std::sqrt(std::max(squared_radius, 0.0)));
+    highest = squared_radius < 0 ? 0 : std::min(highest, center + std::sqrt(squared_radius));
+  }
+};
+
+/// A closed selector carries no current while its bay's and a coupler's currents are in the ratio of their paths'
+/// impedances, as those of parallel circuits can be. Returns whether one ratio fits the load and the fault, so that
+/// `bay`, which `connections` have on one busbar, may be on `other_busbar` too. `healthy` is the part of either busbar.
+bool may_tie_be_idle(const BusbarLayout& layout, const BusbarEvidence& evidence, const BayConnections& connections,
+                     std::size_t bay, std::size_t other_busbar, const BusbarPart& healthy) {
+  if ((evidence.separate_busbars[other_busbar] & connections[bay]).any()) {
+    return false;
+  }
+  const auto fits_coupler = [&](std::size_t coupler, double sign, std::size_t core) {
+    ImpedanceRatios ratios{evidence.connections[bay].count() > 1 ? kMinOverrulingImpedanceRatio
+                                                                 : kMinCouplerImpedanceRatio};
+    const BayCurrents none{};
+    for (const auto& [currents, reference] :
+         {std::pair(&evidence.reference, &none), std::pair(&evidence.currents, &evidence.reference)}) {
+      const PartSum sum = sum_part_currents(layout, healthy, core, *currents, reference);
+      for (std::size_t phase = 0; phase < sum.current.size(); ++phase) {
+        const Phasor bay_current = (*reference)[bay][core][phase] - (*currents)[bay][core][phase];
+        const Phasor coupler_current = (*currents)[coupler][core][phase] - (*reference)[coupler][core][phase];
+        // A larger sum is that of a failed core.
+        const double residual_pu = std::min(get_magnitude(sum.current[phase]), sum.tolerances_pu[phase]);
+        ratios.restrict_to_idle_tie(bay_current, sign * coupler_current,
+                                    residual_pu + kTieErrorShare * sum.tolerances_pu[phase]);
+      }
+    }
+    return !ratios.is_empty();
+  };
+  bool has_closed_coupler = false;
   for (std::size_t coupler = 0; coupler < layout.bays.size(); ++coupler) {
-    for (std::size_t core = 0; layout.bays[coupler].coupled_busbar && core < evidence.currents[bay].size(); ++core) {
-      const ThreePhase& load = evidence.reference[bay][core];
-      const ThreePhase& coupler_load = evidence.reference[coupler][core];
-      const ThreePhase change = subtract_phasors(evidence.currents[bay][core], load);
-      const ThreePhase coupler_change = subtract_phasors(evidence.currents[coupler][core], coupler_load);
-      const double projection =
-          std::inner_product(change.begin(), change.end(), coupler_change.begin(), 0.0, std::plus(), project_phasor);
-      const double change_pu = std::sqrt(sum_norms(change)) + layout.tolerance_pu;
-      const double ratio = projection / (change_pu * change_pu);
-      const auto get_tolerance_pu = [&](const ThreePhase& first, const ThreePhase& second) {
-        return layout.tolerance_pu +
-               kBusbarSumErrorRatio * std::max(get_max_magnitude(first), get_max_magnitude(second));
-      };
-      // A weak infeed leaves the ratio uncertain.
-      const double ratio_error_pu = get_max_magnitude(load) * get_tolerance_pu(change, coupler_change) / change_pu;
-      if (kTieShare * get_max_magnitude(subtract_phasors(coupler_load, scale_phasors(load, ratio))) <=
-          get_tolerance_pu(load, coupler_load) + ratio_error_pu) {
-        return true;
+    const std::optional<std::size_t> entered = layout.bays[coupler].coupled_busbar;
+    if (!entered || evidence.open_bays[coupler] || !(healthy.leaving_bays[coupler] || healthy.entering_bays[coupler])) {
+      continue;
+    }
+    has_closed_coupler = true;
+    // The sign is that of a current from the other busbar to the bay's.
+    const double sign = healthy.leaving_bays[coupler] == healthy.busbars[other_busbar] ? 1 : -1;
+    if (std::ranges::any_of(kCoreIndexes, [&](std::size_t core) { return fits_coupler(coupler, sign, core); })) {
+      return true;
+    }
+  }
+  return !has_closed_coupler;
+}
+
+std::size_t count_moved_bays(const BayConnections& first, const BayConnections& second) {
+  return std::inner_product(first.begin(), first.end(), second.begin(), std::size_t{0}, std::plus(),
+                            std::not_equal_to());
+}
+
+/// Returns whether a tie without current may join `selection` to further closed breakers, with at most one bay's inputs
+/// wrong.
+bool may_have_hidden_tie(const BusbarLayout& layout, const BusbarEvidence& evidence, const BusbarSelection& selection) {
+  for (const BusbarPart& part : divide_busbars(layout, selection.connections)) {
+    if ((part.busbars & selection.busbars).any() ||
+        ((part.leaving_bays | part.entering_bays) & ~selection.bays & ~evidence.open_bays).none()) {
+      continue;
+    }
+    for (std::size_t bay = 0; bay < layout.bays.size(); ++bay) {
+      const BusbarSet present = selection.connections[bay];
+      const BusbarSet others = (present & part.busbars).any()        ? selection.busbars
+                               : (present & selection.busbars).any() ? part.busbars
+                                                                     : BusbarSet();
+      for (std::size_t busbar = 0; busbar < layout.busbar_count; ++busbar) {
+        BayConnections tied = selection.connections;
+        tied[bay].set(busbar);
+        if ((others & layout.bays[bay].selectable_busbars)[busbar] &&
+            count_moved_bays(tied, evidence.connections) <= 1 &&
+            may_tie_be_idle(layout, evidence, selection.connections, bay, busbar, part)) {
+          return true;
+        }
       }
     }
   }
   return false;
 }
 
+/// A transfer closes both selectors for a while, and they then take a part of each closed coupler's load. Returns
+/// whether an unloaded bay may have been moved although neither of its inputs followed.
+bool may_have_missed_transfer(const BusbarLayout& layout, const BusbarEvidence& evidence) {
+  for (std::size_t bay = 0; bay < layout.bays.size(); ++bay) {
+    if (layout.bays[bay].coupled_busbar && !evidence.open_bays[bay] &&
+        !has_load(layout, evidence.reference, bay, kMinCouplerLoadRatio)) {
+      return true;
+    }
+  }
+  return evidence.has_unreported_switching;
+}
+
 /// `select(connections)` returns the selection if those connections explain the present currents. An explanation must
-/// balance the reference too. The position inputs hold unless another explanation spares a busbar that they select.
+/// balance the reference too. The position inputs hold unless another explanation needs other closed breakers.
 /// That one holds if it is the only one, and the load of the bay that it moves supports it.
 std::optional<BusbarSelection> reconcile_selections(const BusbarLayout& layout, const BusbarEvidence& evidence,
                                                     const auto& select) {
@@ -134,35 +265,34 @@ std::optional<BusbarSelection> reconcile_selections(const BusbarLayout& layout, 
   std::optional<BusbarSelection> corrected;
   bool is_ambiguous = false;
   visit_alternatives(layout, evidence.connections, [&](std::size_t bay, const BayConnections& alternative) {
-    const bool reads_tied = evidence.connections[bay].count() > 1;
-    if (!are_busbars_balanced(layout, alternative, evidence.reference)) {
-      is_ambiguous |= reads_tied && !evidence.is_reference_recent && select(alternative);
-      return;
+    const BusbarSet read_busbars = evidence.connections[bay];
+    const bool reads_tied = read_busbars.count() > 1;
+    const std::optional<BusbarSelection> other =
+        are_busbars_balanced(layout, alternative, evidence.reference) ? select(alternative) : std::nullopt;
+    if (!other) {
+      is_ambiguous |= read && reads_tied && (read->busbars & alternative[bay]).any() &&
+                      !is_tie_conducting(layout, evidence, alternative, read_busbars);
+    } else if (read && (read->busbars & ~other->busbars).none()) {
+      // The breaker of a bay on no busbar leads nowhere, so its trip is harmless.
+      is_ambiguous |= alternative[bay].any() && ((read->bays ^ other->bays) & ~evidence.open_bays).any() &&
+                      (read_busbars.none() || may_have_missed_transfer(layout, evidence));
+    } else {
+      is_ambiguous |= !has_load(layout, evidence.reference, bay) || (!reads_tied && fits_reference) ||
+                      (corrected && corrected != other);
+      corrected = other;
     }
-    const std::optional<BusbarSelection> other = select(alternative);
-    // A tie explains any currents, also those of a saturated CT beside a position that wrongly reads closed.
-    is_ambiguous |= !other && reads_tied && !evidence.are_cts_linear;
-    if (!other || (read && (read->busbars & ~other->busbars).none())) {
-      return;
-    }
-    const bool has_load = std::ranges::any_of(evidence.reference[bay], [&](const ThreePhase& current) {
-      return get_max_magnitude(current) > kMinBayLoadRatio * layout.tolerance_pu;
-    });
-    is_ambiguous |= !has_load || (reads_tied ? may_tie_be_idle(layout, evidence, bay) : fits_reference) ||
-                    (corrected && corrected != other);
-    corrected = other;
   });
-  if (is_ambiguous) {
-    return std::nullopt;
-  }
-  return corrected ? corrected : read;
+  const std::optional<BusbarSelection> selection = corrected ? corrected : read;
+  return is_ambiguous || !selection || may_have_hidden_tie(layout, evidence, *selection) ? std::nullopt : selection;
 }
 
 }  // namespace
 
-bool are_busbars_balanced(const BusbarLayout& layout, const BayConnections& connections, const BayCurrents& currents) {
-  return std::ranges::all_of(divide_busbars(layout, connections),
-                             [&](const BusbarPart& part) { return is_busbar_part_balanced(layout, part, currents); });
+bool are_busbars_balanced(const BusbarLayout& layout, const BayConnections& connections, const BayCurrents& currents,
+                          const BayCurrents* reference) {
+  return std::ranges::all_of(divide_busbars(layout, connections), [&](const BusbarPart& part) {
+    return is_busbar_part_balanced(layout, part, currents, reference);
+  });
 }
 
 std::optional<BusbarSelection> select_faulted_busbars(const BusbarLayout& layout, const BusbarEvidence& evidence) {
@@ -196,6 +326,15 @@ std::optional<BusbarSelection> select_adjacent_busbars(const BusbarLayout& layou
                ? std::optional(get_adjacent_busbars(layout, connections, bay))
                : std::nullopt;
   });
+}
+
+bool has_unloaded_bay(const BusbarLayout& layout, const BayCurrents& currents, BaySet open_bays) {
+  for (std::size_t bay = 0; bay < layout.bays.size(); ++bay) {
+    if (layout.bays[bay].selectable_busbars.any() && !open_bays[bay] && !has_load(layout, currents, bay)) {
+      return true;
+    }
+  }
+  return false;
 }
 
 std::optional<BayConnections> correct_connections(const BusbarLayout& layout, const BayConnections& connections,

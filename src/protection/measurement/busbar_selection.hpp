@@ -51,13 +51,20 @@ struct BusbarEvidence {
   /// From before the disturbance.
   const BayCurrents& reference;
   const BayCurrents& currents;
-  bool are_cts_linear = true;
-  /// Otherwise a disconnector may have moved since, unseen by its position input.
-  bool is_reference_recent = true;
+  /// Bit `phase`: a CT may be saturated.
+  unsigned nonlinear_phases = 0;
+  /// The phasors hold nothing from before the disturbance.
+  bool is_settled = false;
+  /// The load has shown a switching that no position input did.
+  bool has_unreported_switching = false;
+  /// Those whose breakers are open.
+  BaySet open_bays{};
+  /// For each busbar, those whose voltages differ from its own.
+  std::array<BusbarSet, kMaxBusbars> separate_busbars{};
 };
 
 /// Returns the only part whose currents do not sum to zero. Returns nothing if the evidence fits no single part, or
-/// fits another busbar too.
+/// if one bay's wrong inputs would change the closed breakers to trip.
 std::optional<BusbarSelection> select_faulted_busbars(const BusbarLayout& layout, const BusbarEvidence& evidence);
 
 /// The same for the parts on both sides of the breaker of `bay`, while no busbar is faulted.
@@ -67,8 +74,12 @@ std::optional<BusbarSelection> select_adjacent_busbars(const BusbarLayout& layou
 /// Returns the parts on both sides of the breaker of `bay`.
 BusbarSelection get_adjacent_busbars(const BusbarLayout& layout, const BayConnections& connections, std::size_t bay);
 
-/// Returns whether the currents of each part sum to zero.
-bool are_busbars_balanced(const BusbarLayout& layout, const BayConnections& connections, const BayCurrents& currents);
+/// Returns whether the currents of each part sum to zero, or their changes from `reference` if there is one.
+bool are_busbars_balanced(const BusbarLayout& layout, const BayConnections& connections, const BayCurrents& currents,
+                          const BayCurrents* reference = nullptr);
+
+/// Returns whether a bay with selectors and a closed breaker has too little current to show its busbar.
+bool has_unloaded_bay(const BusbarLayout& layout, const BayCurrents& currents, BaySet open_bays);
 
 /// Returns the only connections that differ from `connections` in one bay and balance `currents`, if there are such.
 std::optional<BayConnections> correct_connections(const BusbarLayout& layout, const BayConnections& connections,

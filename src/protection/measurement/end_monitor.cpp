@@ -1,10 +1,12 @@
 #include "protection/measurement/end_monitor.hpp"
 
 #include <algorithm>
+#include <numeric>
 
 #include "common/core/phasor_math.hpp"
 #include "common/core/terminal_ratings.hpp"
 #include "protection/measurement/bus_sample.hpp"
+#include "protection/measurement/record_encoding.hpp"
 #include "protection/measurement/two_cores/ct_monitor.hpp"
 
 namespace wabp {
@@ -15,6 +17,12 @@ constexpr double kEndSumErrorRatio = 0.15;
 /// The CTs' errors alone. A larger share would hide the infeed of a line beside its bay's through current.
 constexpr double kInfeedErrorRatio = 0.05;
 constexpr double kShuntMargin = 1.2;
+/// A fault that lowers the voltage by more can stop the current of a closed disconnector.
+constexpr double kMinDipPu = 0.1;
+/// A pole that carries more is closed.
+constexpr double kMinPoleCurrentPu = 0.05;
+/// Bounds an impedance that is not configured.
+constexpr double kMaxElementImpedancePu = 0.5;
 
 /// Returns whether some choice of cores makes the sum of `currents` less than `tolerance_pu` plus `error_ratio` of the
 /// largest.
@@ -32,6 +40,30 @@ bool sums_to_zero(std::span<const std::array<ThreePhase, 2>> currents, double to
     }
   }
   return false;
+}
+
+/// Bounds the sum of `currents` if either core is right.
+double bound_current_sum(std::span<const std::array<ThreePhase, 2>> currents) {
+  std::array<ThreePhase, 2> sums{};
+  double largest_pu = 0;
+  for (const auto& cores : currents) {
+    std::ranges::transform(sums, cores, sums.begin(), add_phasors);
+    largest_pu = std::max(largest_pu, get_aerial_magnitude(cores[0]));
+  }
+  // The position is right if a core has failed.
+  return std::min(get_aerial_magnitude(sums[0]), get_aerial_magnitude(sums[1])) + kInfeedErrorRatio * largest_pu;
+}
+
+double compute_dip(const ThreePhase& voltage) {
+  const auto& [a, b, c] = voltage;
+  return 1 - std::max(get_magnitude(compute_positive_sequence(voltage)),
+                      get_magnitude(compute_positive_sequence({a, c, b})));
+}
+
+std::uint8_t encode_dip(double dip_pu) {
+  return dip_pu > kMinDipPu ? static_cast<std::uint8_t>(
+                                  std::min<double>(EndState::kMaxDip, std::round(dip_pu * EndState::kDipUnitsPerPu)))
+                            : 0;
 }
 
 std::vector<std::size_t> find_level_terminals(const SubstationConfig& config, double base_kv) {
@@ -58,28 +90,47 @@ std::array<ThreePhase, 2> read_cores(const TerminalMeasurement& reading) {
 }  // namespace
 
 EndMonitor::EndMonitor(const SubstationConfig& config) : terminals_(config.terminals.size()) {
+  for (std::size_t index = 0; index < terminals_.size(); ++index) {
+    terminals_[index].bus_index =
+        std::ranges::find(config.buses, config.terminals[index].bus, &BusConfig::id) - config.buses.begin();
+  }
   for (const ZoneConfig& zone : config.zones) {
+    const std::size_t first_index = ends_.size();
     std::uint8_t number = 0;
     for (const ZoneEnd& zone_end : zone.get_ends()) {
-      End end{.number = ++number};
+      End end{.number = ++number, .element_end_count = zone.get_ends().size()};
       for (const TerminalId id : zone_end.terminals) {
         if (const std::size_t index = find_terminal_index(config, id); index < terminals_.size()) {
           const TerminalConfig& terminal = config.terminals[index];
-          const auto bus = std::ranges::find(config.buses, terminal.bus, &BusConfig::id);
+          const double base_kv = get_base_kv(config, terminal);
           end.terminals.push_back(index);
-          end.buses.push_back(bus - config.buses.begin());
+          end.buses.push_back(terminals_[index].bus_index);
+          end.impedance_pu = terminal.impedance
+                                 ? std::hypot(terminal.impedance->resistance_pu, terminal.impedance->reactance_pu)
+                                 : kMaxElementImpedancePu;
           end.has_disconnector |= terminal.has_line_disconnector();
-          end.noise_pu += derive_thresholds_pu(terminal, bus->base_kv).pickup;
+          end.noise_pu += derive_thresholds_pu(terminal, base_kv).pickup;
           end.shunt_pu += kShuntMargin * static_cast<double>(zone.get_ends().size()) *
-                          (std::abs(terminal.charging_susceptance_pu) +
-                           get_unknown_charging_pu(terminal, bus->base_kv) + terminal.reactor_pu.value_or(0));
+                          (std::abs(terminal.charging_susceptance_pu) + get_unknown_charging_pu(terminal, base_kv) +
+                           terminal.reactor_pu.value_or(0));
           terminals_[index].end_index = ends_.size();
         }
       }
       if (!end.terminals.empty()) {
         end.level_terminals = find_level_terminals(config, config.buses[end.buses.front()].base_kv);
+        std::ranges::copy_if(end.level_terminals, std::back_inserter(end.other_branch_terminals),
+                             [&](std::size_t index) {
+                               return config.terminals[index].kind != TerminalKind::feeder &&
+                                      std::ranges::count(end.terminals, index) == 0;
+                             });
         ends_.push_back(std::move(end));
       }
+    }
+    for (std::size_t index = first_index; index < ends_.size(); ++index) {
+      std::vector<std::size_t>& others = ends_[index].local_ends;
+      others.resize(ends_.size() - first_index);
+      std::iota(others.begin(), others.end(), first_index);
+      std::erase(others, index);
     }
   }
   histories_.resize(ends_.size());
@@ -88,7 +139,7 @@ EndMonitor::EndMonitor(const SubstationConfig& config) : terminals_(config.termi
 void EndMonitor::reset_state() {
   std::ranges::fill(histories_, History{});
   for (Terminal& terminal : terminals_) {
-    terminal = {terminal.end_index};
+    terminal = {terminal.bus_index, terminal.end_index};
   }
 }
 
@@ -99,9 +150,10 @@ bool EndMonitor::detect_infeed(const End& end, const Measurement& measurement, s
     std::ranges::transform(currents[position], history.reference_currents[position], currents[position].begin(),
                            subtract_phasors);
     voltage_change_pu =
-        std::max(voltage_change_pu, get_max_magnitude(subtract_phasors(measurement.buses[end.buses[position]].voltage,
+        std::max(voltage_change_pu, get_max_magnitude(subtract_phasors(end.get_voltage(measurement, position),
                                                                        history.reference_voltages[position])));
   }
+  history.drop_change_pu = end.impedance_pu * bound_current_sum(as_span(currents));
   const double noise_pu = end.noise_pu / static_cast<double>(currents.size());
   if (sums_to_zero(as_span(currents), noise_pu + end.shunt_pu * voltage_change_pu, kInfeedErrorRatio)) {
     history.has_passed_through |=
@@ -115,6 +167,7 @@ void EndMonitor::update_history(const End& end, const Measurement& measurement, 
                                 History& history) {
   if (std::ranges::any_of(end.terminals, [&](std::size_t index) { return records[index].is_unmeasured(); })) {
     history.has_proven_current = history.is_coupled = true;
+    history.has_through_current = false;
     return;
   }
   CoreCurrents currents;
@@ -123,39 +176,135 @@ void EndMonitor::update_history(const End& end, const Measurement& measurement, 
   }
   history.reads_open = measurement.terminals[end.terminals.front()].open_disconnectors != 0;
   const bool is_balanced = end.has_disconnector && sums_to_zero(as_span(currents), end.noise_pu, kEndSumErrorRatio);
-  history.has_proven_current = !is_balanced && !has_saturated_ct(end.terminals, records);
+  const bool is_linear = !has_saturated_ct(end.terminals, records);
+  history.has_proven_current = !is_balanced && is_linear;
+  history.has_through_current = is_linear && end.element_end_count == 2 &&
+                                !sums_to_zero(as_span(currents), end.noise_pu + end.shunt_pu, kEndSumErrorRatio);
+  history.drop_pu = end.impedance_pu * bound_current_sum(as_span(currents));
+  bool has_dip = false;
+  for (std::size_t position = 0; position < end.terminals.size(); ++position) {
+    has_dip |= records[end.terminals[position]].has_flag(TerminalFlag::breaker_closed) &&
+               compute_dip(end.get_voltage(measurement, position)) > kMinDipPu;
+  }
+  history.dip_count = has_dip ? std::min<int>(history.dip_count + 1, kMaxFaultDuration.count()) : 0;
+  const bool may_be_faulted = has_dip && history.dip_count < kMaxFaultDuration.count();
   // A fault of the stub unbalances the end too, so only a longer current proves that a disconnector is closed.
   history.disagreement_count = is_balanced == history.is_idle ? 0 : history.disagreement_count + 1;
-  if (history.disagreement_count >= (history.is_idle ? kMaxFaultDuration : kFilterSettlingTime).count()) {
+  if (history.disagreement_count >=
+      (history.is_idle || may_be_faulted ? kMaxFaultDuration : kFilterSettlingTime).count()) {
     history.is_idle = is_balanced;
     history.disagreement_count = 0;
   }
   const bool has_disturbance =
       std::ranges::any_of(end.terminals, [&](std::size_t index) { return is_disturbed(records[index].direction); });
   if (has_disturbance && !history.reference_currents.empty()) {
-    history.is_coupled = history.was_level_idle || detect_infeed(end, measurement, records, currents, history);
+    history.is_coupled = history.had_no_other_source || detect_infeed(end, measurement, records, currents, history);
     return;
   }
-  history.is_coupled = history.has_passed_through = false;
+  history.is_coupled = may_be_faulted && history.had_no_other_source;
+  history.has_passed_through = false;
+  history.drop_change_pu = 0;
   history.reference_currents = currents;
   history.reference_voltages.clear();
-  for (const std::size_t index : end.buses) {
-    history.reference_voltages.push_back(measurement.buses[index].voltage);
+  for (std::size_t position = 0; position < end.terminals.size(); ++position) {
+    history.reference_voltages.push_back(end.get_voltage(measurement, position));
   }
-  history.was_level_idle = std::ranges::all_of(end.level_terminals, [&](std::size_t index) {
-    return get_max_magnitude(measurement.terminals[index].current) < end.noise_pu;
-  });
+  if (!may_be_faulted) {
+    history.had_no_other_source =
+        std::ranges::all_of(end.level_terminals,
+                            [&](std::size_t index) {
+                              return get_max_magnitude(measurement.terminals[index].current) < end.noise_pu;
+                            }) &&
+        std::ranges::none_of(end.other_branch_terminals,
+                             [&](std::size_t index) { return measurement.terminals[index].is_breaker_closed; });
+  }
 }
 
-bool EndMonitor::may_omit_far_breakers(std::size_t terminal_index, const TerminalRecord& record) const {
+EndState EndMonitor::make_state(std::size_t terminal_index, const Measurement& measurement,
+                                const TerminalRecord& record) const {
   const Terminal& terminal = terminals_[terminal_index];
   if (!terminal.end_index) {
-    return false;
+    return {};
   }
-  // A partial trip has commanded every far breaker that feeds the fault.
   const History& history = histories_[*terminal.end_index];
-  return record.has_flag(TerminalFlag::tripped) ? terminal.was_trip_partial
-                                                : history.reads_open && history.is_idle && !history.has_proven_current;
+  EndState state{.number = ends_[*terminal.end_index].number,
+                 .is_isolated = history.is_idle && history.reads_open,
+                 .is_unproven = history.is_idle && !history.reads_open,
+                 .is_coupled = history.is_coupled,
+                 .has_through_current = history.has_through_current};
+  if (record.is_unmeasured()) {
+    state.voltage_dip = EndState::kMaxDip;
+  } else if (record.has_flag(TerminalFlag::breaker_closed)) {
+    const double drop_change_pu = history.is_coupled ? 0 : history.drop_change_pu;
+    state.voltage_change =
+        encode_voltage_change(record.end.voltage_change / EndState::kChangeUnitsPerPu + drop_change_pu);
+    const double dip_pu = compute_dip(measurement.get_terminal_bus(terminal_index, terminal.bus_index).voltage);
+    state.voltage_dip = history.has_through_current ? 0 : encode_dip(dip_pu + history.drop_pu);
+  }
+  return state;
+}
+
+std::optional<FailureSide> EndMonitor::find_failure_side(std::size_t terminal_index, const EndState& failed,
+                                                         std::span<const TerminalRecord> records) const {
+  const Terminal& terminal = terminals_[terminal_index];
+  if (!terminal.end_index) {
+    return FailureSide::connected;
+  }
+  if (records[terminal_index].has_flag(TerminalFlag::tripped)) {
+    // A partial trip has commanded every far breaker that is connected to the fault.
+    return terminal.was_trip_partial ? FailureSide::omitted : FailureSide::connected;
+  }
+  const End& end = ends_[*terminal.end_index];
+  const History& history = histories_[*terminal.end_index];
+  const FailureSide side = !history.is_idle || history.has_proven_current ? FailureSide::connected
+                           : history.reads_open                           ? FailureSide::reads_open
+                                                                          : FailureSide::reads_closed;
+  FarConnections connections;
+  for (const std::size_t far_index : end.local_ends) {
+    for (const std::size_t index : ends_[far_index].terminals) {
+      const bool is_closed = records[index].has_flag(TerminalFlag::breaker_closed) || records[index].is_unmeasured();
+      connections.add_breaker(find_connection(side, failed, records[index].end, is_closed, end.element_end_count == 2),
+                              is_closed);
+    }
+  }
+  if (connections.get_common() == FarConnection::connected) {
+    return side;
+  }
+  const bool is_local = end.local_ends.size() + 1 == end.element_end_count;
+  return connections.get_common() == FarConnection::separated && is_local ? std::optional(FailureSide::omitted)
+                                                                          : std::nullopt;
+}
+
+void EndMonitor::update_failure(std::size_t terminal_index, const Measurement& measurement,
+                                std::optional<std::size_t> opposite, std::span<TerminalRecord> records) {
+  Terminal& terminal = terminals_[terminal_index];
+  TerminalRecord& record = records[terminal_index];
+  if (!record.has_flag(TerminalFlag::breaker_failed)) {
+    terminal.failure_sides = record.monitor_state.has_failure_timer ? terminal.failure_sides : std::nullopt;
+    return;
+  }
+  if (!terminal.end_index && !(opposite && terminals_[*opposite].end_index)) {
+    return;
+  }
+  // The VT is on the tripped side, unless the terminal's own element was tripped. An open pole separates it then.
+  const bool has_far_side_voltage =
+      record.is_usable() && (record.has_flag(TerminalFlag::tripped) ||
+                             get_min_magnitude(measurement.terminals[terminal_index].current) > kMinPoleCurrentPu);
+  record.end.voltage_dip =
+      has_far_side_voltage
+          ? encode_dip(compute_dip(measurement.get_terminal_bus(terminal_index, terminal.bus_index).voltage))
+          : 0;
+  if (!terminal.failure_sides) {
+    const std::optional<FailureSide> own = find_failure_side(terminal_index, record.end, records);
+    const std::optional<FailureSide> other =
+        opposite ? find_failure_side(*opposite, record.end, records) : FailureSide::connected;
+    terminal.failure_sides = own && other ? std::optional(std::array{*own, *other}) : std::nullopt;
+  }
+  if (terminal.failure_sides) {
+    record.end.failure_sides = *terminal.failure_sides;
+  } else {
+    record.set_flag(TerminalFlag::bad_quality);
+  }
 }
 
 void EndMonitor::update_records(const Measurement& measurement, const OppositeTerminals& opposites,
@@ -167,24 +316,10 @@ void EndMonitor::update_records(const Measurement& measurement, const OppositeTe
     update_history(ends_[index], measurement, records, histories_[index]);
   }
   for (std::size_t index = 0; index < terminals_.size(); ++index) {
-    Terminal& terminal = terminals_[index];
-    TerminalRecord& record = records[index];
-    record.end = {};
-    if (terminal.end_index) {
-      const History& history = histories_[*terminal.end_index];
-      record.end = {.number = ends_[*terminal.end_index].number,
-                    .is_isolated = history.is_idle && history.reads_open,
-                    .is_unproven = history.is_idle && !history.reads_open,
-                    .is_coupled = history.is_coupled};
-    }
-    if (record.has_flag(TerminalFlag::breaker_failed)) {
-      const std::optional<std::size_t> opposite = opposites.find_opposite(index);
-      terminal.omissions = terminal.omissions.value_or(std::pair(
-          may_omit_far_breakers(index, record), opposite && may_omit_far_breakers(*opposite, records[*opposite])));
-      std::tie(record.end.omits_far_breakers, record.end.omits_opposite_far_breakers) = *terminal.omissions;
-    } else if (!record.monitor_state.has_failure_timer) {
-      terminal.omissions.reset();
-    }
+    records[index].end = make_state(index, measurement, records[index]);
+  }
+  for (std::size_t index = 0; index < terminals_.size(); ++index) {
+    update_failure(index, measurement, opposites.find_opposite(index), records);
   }
 }
 

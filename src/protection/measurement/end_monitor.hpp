@@ -16,7 +16,7 @@ class EndMonitor {
   /// No other member function allocates.
   explicit EndMonitor(const SubstationConfig& config);
 
-  /// The currents and flags of `records` must be final.
+  /// The currents and flags of `records` must be final, and EndState::voltage_change that of the terminal's VT.
   void update_records(const Measurement& measurement, const OppositeTerminals& opposites,
                       std::span<TerminalRecord> records);
   /// `is_partial`: the decision omitted some of its zone's breakers.
@@ -35,12 +35,23 @@ class EndMonitor {
     std::vector<std::size_t> buses;
     /// Every terminal of the substation at the end's nominal voltage.
     std::vector<std::size_t> level_terminals;
+    /// Those of them that face another line or transformer.
+    std::vector<std::size_t> other_branch_terminals;
     std::uint8_t number = 0;
+    /// Indexes into `ends_` of the element's other ends in this substation.
+    std::vector<std::size_t> local_ends;
+    std::size_t element_end_count = 0;
     bool has_disconnector = false;
+    /// Of the whole element.
+    double impedance_pu = 0;
     /// The sum of the CTs' CurrentThresholds::pickup.
     double noise_pu = 0;
     /// Bounds the shunt susceptance of the whole element.
     double shunt_pu = 0;
+
+    const ThreePhase& get_voltage(const Measurement& measurement, std::size_t position) const {
+      return measurement.get_terminal_bus(terminals[position], buses[position]).voltage;
+    }
   };
 
   struct History {
@@ -51,27 +62,40 @@ class EndMonitor {
     bool is_idle = false;
     /// Consecutive ticks that contradicted `is_idle`.
     int disagreement_count = 0;
+    /// Consecutive ticks with a low voltage behind a closed breaker.
+    int dip_count = 0;
     bool is_coupled = false;
+    bool has_through_current = false;
+    /// Bound the drops along the element of the end's present current, and of its change in the present disturbance.
+    double drop_pu = 0;
+    double drop_change_pu = 0;
     /// In the present disturbance, the CTs have changed while their sum has not. Saturation can then unbalance them.
     bool has_passed_through = false;
-    /// The readings before the present disturbance, and whether no CT of `End::level_terminals` carried a current.
+    /// The readings before the present disturbance, and whether the element was the only source of the end's voltage:
+    /// no CT of `End::level_terminals` carried a current, and no other branch was closed.
     CoreCurrents reference_currents{};
     StaticVector<ThreePhase, kMaxBranchTerminals> reference_voltages{};
-    bool was_level_idle = false;
+    bool had_no_other_source = false;
   };
 
   struct Terminal {
+    std::size_t bus_index = 0;
     std::optional<std::size_t> end_index;
     bool was_trip_partial = false;
-    /// The omissions of the present breaker failure, which must be the same at each of its ticks.
-    std::optional<std::pair<bool, bool>> omissions;
+    /// Those of the present breaker failure, which must be the same at each of its ticks.
+    std::optional<std::array<FailureSide, 2>> failure_sides;
   };
 
   static void update_history(const End& end, const Measurement& measurement, std::span<const TerminalRecord> records,
                              History& history);
   static bool detect_infeed(const End& end, const Measurement& measurement, std::span<const TerminalRecord> records,
                             CoreCurrents currents, History& history);
-  bool may_omit_far_breakers(std::size_t terminal_index, const TerminalRecord& record) const;
+  EndState make_state(std::size_t terminal_index, const Measurement& measurement, const TerminalRecord& record) const;
+  /// Returns nothing if the position of a disconnector decides about a local breaker, and is unproven.
+  std::optional<FailureSide> find_failure_side(std::size_t terminal_index, const EndState& failed,
+                                               std::span<const TerminalRecord> records) const;
+  void update_failure(std::size_t terminal_index, const Measurement& measurement, std::optional<std::size_t> opposite,
+                      std::span<TerminalRecord> records);
 
   std::vector<End> ends_;
   /// For each of `ends_`.

@@ -73,4 +73,9 @@ inline ThreePhase decode_currents(const PhaseCurrents& currents) {
   return phasors;
 }
 
+/// Returns an EndState::voltage_change. Saturates.
+inline std::uint8_t encode_voltage_change(double change_pu) {
+  return static_cast<std::uint8_t>(std::min<double>(UINT8_MAX, std::round(change_pu * EndState::kChangeUnitsPerPu)));
+}
+
 }  // namespace wabp

@@ -216,6 +216,9 @@ void TerminalMonitor::update_record(const TerminalInput& input, TerminalRecord& 
       detect_reverse_inception(current_step, bus) |
       (direction == Direction::reverse ? detect_fault_infeed(superimposed_current, bus) : PhaseSet{});
   record.samples.reset();
+  record.end.voltage_change = has_zone_ends_ && is_disturbed(direction)
+                                  ? encode_voltage_change(get_aerial_magnitude(bus.superimposed_voltage))
+                                  : 0;
   if (element_zone_) {
     update_switching_bound(input, current_step);
     sampler_.add_tick(input, compensator_);

@@ -92,43 +92,66 @@ bool may_trip_side(const ZoneSettings& settings, const EndRecords& side) {
   return std::ranges::any_of(side, is_coupled) && (is_one_end || !is_part_balanced(settings, as_span(side)));
 }
 
-/// Returns whether `breaker` of the substation is at an isolated end of the branch in front of `far_terminal`.
-bool is_breaker_isolated(TerminalId breaker, TerminalId far_terminal, const SubstationConfig& config,
-                         std::span<const TerminalRecord> records) {
+/// Returns whether each closed end that does not feed the fault is proven separate from it: by two open disconnectors,
+/// or by one and its voltage.
+bool are_omitted_ends_separate(const ZoneSettings& settings, ZoneRecords records, const EndRecords& connected) {
+  EndRecords feeding;
+  EndRecords omitted;
+  for (const TerminalRecord* record : records) {
+    if (feeds_fault(settings, record->end.is_isolated ? find_sibling_records(records, *record) : connected)) {
+      feeding.push_back(record);
+    } else if (record->has_flag(TerminalFlag::breaker_closed)) {
+      omitted.push_back(record);
+    }
+  }
+  return std::ranges::all_of(omitted, [&](const TerminalRecord* record) {
+    const auto is_less_disturbed = [&](const TerminalRecord* sibling) {
+      return sibling->has_flag(TerminalFlag::breaker_closed) && std::ranges::any_of(feeding, [&](const auto* source) {
+               return source->end.is_coupled && is_voltage_change_smaller(sibling->end, source->end);
+             });
+    };
+    return (record->end.is_isolated && is_end_isolated(feeding)) ||
+           std::ranges::any_of(find_sibling_records(records, *record), is_less_disturbed);
+  });
+}
+
+FailureSide get_failure_side(const TerminalRecord& failed, const FarBreakers& side) {
+  return failed.end.failure_sides[side.terminal == failed.terminal ? 0 : 1];
+}
+
+/// `breaker` is in the substation of `config`, at an end of the branch in front of `side`.
+FarConnection find_side_connection(TerminalId breaker, bool is_closed, const FarBreakers& side,
+                                   const TerminalRecord& failed, const SubstationConfig& config,
+                                   std::span<const TerminalRecord> records) {
+  if (get_failure_side(failed, side) == FailureSide::omitted) {
+    return FarConnection::separated;
+  }
   for (const ZoneConfig& branch : config.zones) {
-    if (std::ranges::count(branch.terminals, far_terminal, &ZoneTerminal::terminal) == 0) {
+    if (std::ranges::count(branch.terminals, side.terminal, &ZoneTerminal::terminal) == 0) {
       continue;
     }
     for (const ZoneEnd& end : branch.get_ends()) {
-      if (std::ranges::count(end.breakers, breaker) > 0) {
-        EndRecords end_records;
-        for (const TerminalId terminal : end.terminals) {
-          end_records.push_back(&records[find_terminal_index(config, terminal)]);
-        }
-        return is_end_isolated(end_records) && std::ranges::all_of(end_records, &TerminalRecord::is_usable) &&
-               (is_part_balanced(branch.settings, as_span(end_records)) ||
-                std::ranges::any_of(end_records, &TerminalRecord::may_be_saturated));
+      if (const auto match = std::ranges::find(end.breakers, breaker); match != end.breakers.end()) {
+        const TerminalRecord& record =
+            records[find_terminal_index(config, end.terminals[match - end.breakers.begin()])];
+        return find_connection(get_failure_side(failed, side), failed.end, record.end, is_closed,
+                               branch.get_ends().size() == 2);
       }
     }
   }
-  return false;
+  return FarConnection::connected;
 }
 
-/// Returns whether ZoneConfig::far_breakers lists `breaker`, and `is_side_open` holds for each side that does. Parallel
-/// lines can share a far breaker.
-template <class Predicate>
-bool is_separated(const ZoneConfig& zone, TerminalId breaker, Predicate is_side_open) {
-  const auto has_breaker = [&](const FarBreakers& side) { return std::ranges::count(side.breakers, breaker) > 0; };
-  return std::ranges::any_of(zone.get_far_breakers(), has_breaker) &&
-         std::ranges::all_of(zone.get_far_breakers(),
-                             [&](const FarBreakers& side) { return !has_breaker(side) || is_side_open(side); });
-}
-
-void omit_far_breakers(const ZoneConfig& zone, const TerminalRecord& record, BreakerSelection& breakers) {
+/// Parallel lines can share a far breaker, which then trips unless both sides omit it.
+void omit_far_breakers(const ZoneConfig& zone, const TerminalRecord& failed, BreakerSelection& breakers) {
   const auto is_omitted = [&](const ZoneTerminal& breaker) {
-    return is_separated(zone, breaker.terminal, [&](const FarBreakers& side) {
-      return side.terminal == record.terminal ? record.end.omits_far_breakers : record.end.omits_opposite_far_breakers;
-    });
+    const auto has_breaker = [&](const FarBreakers& side) {
+      return std::ranges::count(side.breakers, breaker.terminal) > 0;
+    };
+    return std::ranges::any_of(zone.get_far_breakers(), has_breaker) &&
+           std::ranges::all_of(zone.get_far_breakers(), [&](const FarBreakers& side) {
+             return !has_breaker(side) || get_failure_side(failed, side) == FailureSide::omitted;
+           });
   };
   breakers.erase(std::remove_if(breakers.begin(), breakers.end(), is_omitted), breakers.end());
 }
@@ -148,17 +171,32 @@ void omit_healthy_busbars(const ZoneConfig& zone, const Evidence& evidence, Brea
 
 }  // namespace
 
-bool are_far_breakers_isolated(const ZoneConfig& zone, const Decision& decision, const SubstationConfig& config,
-                               std::span<const TerminalRecord> records) {
-  if (!zone.far_breakers || zone.terminals.front().substation == config.id || records.empty()) {
-    return false;
+FarConnection find_far_connection(const ZoneConfig& zone, const Decision& decision, const Evidence& evidence,
+                                  const SubstationConfig& config, std::span<const TerminalRecord> records) {
+  if (!zone.far_breakers || zone.terminals.front().substation == config.id) {
+    return FarConnection::connected;
   }
-  return std::ranges::all_of(as_span(decision.breakers), [&](TerminalId breaker) {
-    const auto is_isolated_from = [&](const FarBreakers& side) {
-      return is_breaker_isolated(breaker, side.terminal, config, records);
-    };
-    return find_terminal_index(config, breaker) == records.size() || is_separated(zone, breaker, is_isolated_from);
-  });
+  if (records.empty()) {
+    return FarConnection::unknown;
+  }
+  FarConnections connections;
+  for (const TerminalId breaker : decision.breakers) {
+    const std::size_t index = find_terminal_index(config, breaker);
+    if (index == records.size()) {
+      continue;
+    }
+    const bool is_closed = records[index].direction != Direction::open;
+    std::optional<FarConnection> closest;
+    for (const FarBreakers& side : zone.get_far_breakers()) {
+      if (std::ranges::count(side.breakers, breaker) > 0) {
+        closest =
+            std::min(closest.value_or(FarConnection::separated),
+                     find_side_connection(breaker, is_closed, side, evidence.records.front().record, config, records));
+      }
+    }
+    connections.add_breaker(closest.value_or(FarConnection::connected), is_closed);
+  }
+  return connections.get_common();
 }
 
 bool are_disconnectors_proven(const ZoneSettings& settings, ZoneRecords records) {
@@ -179,6 +217,9 @@ bool are_disconnectors_proven(const ZoneSettings& settings, ZoneRecords records)
   if (connected.size() < records.size() && std::ranges::none_of(records, is_established) &&
       !std::ranges::all_of(
           records, [&](const auto* record) { return feeds_fault(settings, find_sibling_records(records, *record)); })) {
+    return false;
+  }
+  if (connected.size() < records.size() && !are_omitted_ends_separate(settings, records, connected)) {
     return false;
   }
   if (connected.size() < records.size() && !feeds_fault(settings, connected)) {

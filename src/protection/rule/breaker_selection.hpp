@@ -17,13 +17,13 @@ inline bool has_selectable_breakers(const ZoneConfig& zone) {
 /// `zone`. A position thus decides only which breakers of a faulted zone trip, and never whether it is faulted.
 BreakerSelection select_breakers(const ZoneConfig& zone, const Evidence& evidence);
 
-/// Returns whether open disconnectors of the substation separate all of its breakers in `decision` from the failed
-/// breaker of `zone`, whose own substation cannot know that. `records` are those of SubstationConfig::terminals.
-bool are_far_breakers_isolated(const ZoneConfig& zone, const Decision& decision, const SubstationConfig& config,
-                               std::span<const TerminalRecord> records);
+/// Returns whether the substation's breakers in `decision` are connected to the failed breaker of `zone`, whose own
+/// substation cannot know that. `records` are those of SubstationConfig::terminals at the tick of `evidence`.
+FarConnection find_far_connection(const ZoneConfig& zone, const Decision& decision, const Evidence& evidence,
+                                  const SubstationConfig& config, std::span<const TerminalRecord> records);
 
 /// Returns false while a disconnector that reads closed may be open, with a closed breaker on its healthy side, or
-/// while neither side of an open one is proven faulted. No record may be missing.
+/// while one that reads open may be closed, with a closed breaker on a side without infeed. No record may be missing.
 bool are_disconnectors_proven(const ZoneSettings& settings, ZoneRecords records);
 
 }  // namespace wabp

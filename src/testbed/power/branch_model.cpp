@@ -119,6 +119,9 @@ Complex BranchModel::compute_internal_impedance(const BranchPoint& first, const 
 }
 
 void add_switch_to_matrix(const Switch& device, Complex admittance, SparseLdu& matrix) {
+  // A breaker stands for itself and for the two disconnectors beside it, which the tables need not list.
+  constexpr double kDisconnectorAdmittanceRatio = 3;
+  admittance *= device.kind == SwitchKind::disconnector ? kDisconnectorAdmittanceRatio : 1;
   for (const BusIndex row : device.buses) {
     for (const BusIndex column : device.buses) {
       matrix.add_to_entry(row, column, row == column ? admittance : -admittance);

@@ -12,8 +12,7 @@ inline constexpr std::size_t kMaxBranchEndCount = 4;
 /// Conductance to ground at every node, which keeps a de-energized or ungrounded island solvable.
 inline constexpr double kLeakagePu = 1e-5;
 
-/// Of a closed switch: 1.6 milliohm at 400 kV. It is the same for all, so that parallel paths through a station share a
-/// current in inverse proportion to their numbers of switches.
+/// Of a closed breaker: 1.6 milliohm at 400 kV. A disconnector has a third of that impedance.
 inline constexpr Complex kSwitchAdmittancePu{0, -1e6};
 
 /// A point on the arm of a branch that leads to Branch::buses[end_index].

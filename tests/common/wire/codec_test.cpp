@@ -130,8 +130,10 @@ TEST(CodecTest, RestoresTheFieldsThatTheCheckpointCountAnnounces) {
       {{.checkpoints = {{.change_offset_ms = 32}}, .line_voltages = LineVoltages{{1, -2, 3, -4, 5, -127}}}});
   evidence.records.push_back({{.has_bus_mismatch = true}});
   evidence.records.push_back({{.checkpoints = {{.change_offset_ms = 1}}, .end = {4, true, false, true}}});
-  evidence.records.push_back({{.end = {.omits_far_breakers = true, .is_unproven = true}}});
-  evidence.records.push_back({{.end = {.is_coupled = true}}});
+  evidence.records.push_back(
+      {{.end = {.is_unproven = true, .failure_sides = {FailureSide::omitted, FailureSide::reads_closed}}}});
+  evidence.records.push_back(
+      {{.end = {.is_coupled = true, .has_through_current = true, .voltage_change = 200, .voltage_dip = 15}}});
   evidence.records.push_back({{.checkpoints = {{.change_offset_ms = 2}}, .omitted_breakers = {0x80000005}}});
   evidence.records.emplace_back();
   EXPECT_EQ(Decoder(encode_bytes(evidence)).read_value<Evidence>().records, evidence.records);

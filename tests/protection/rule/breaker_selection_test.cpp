@@ -99,11 +99,11 @@ TEST_F(BreakerSelectionTest, BreakerFailureOmitsAFarBreakerOnlyIfEverySideThatLi
   zone.far_breakers = {{TerminalId{9}, make_ids({1, 2})}, {TerminalId{8}, make_ids({2, 3})}};
   evidence.records = {{{.terminal = TerminalId{9}}}};
   EXPECT_THAT(select_ids(), ElementsAre(0, 1, 2, 3));
-  get_record(0).end = {.omits_far_breakers = true};
+  get_record(0).end = {.failure_sides = {FailureSide::omitted, FailureSide::reads_open}};
   EXPECT_THAT(select_ids(), ElementsAre(0, 2, 3));
-  get_record(0).end = {.omits_opposite_far_breakers = true};
+  get_record(0).end = {.failure_sides = {FailureSide::connected, FailureSide::omitted}};
   EXPECT_THAT(select_ids(), ElementsAre(0, 1, 2));
-  get_record(0).end.omits_far_breakers = true;
+  get_record(0).end.failure_sides[0] = FailureSide::omitted;
   EXPECT_THAT(select_ids(), ElementsAre(0));
 }
 
@@ -124,22 +124,61 @@ TEST_F(BreakerSelectionTest, IdleDisconnectorThatReadsClosedNeedsEachClosedSideT
   EXPECT_TRUE(are_disconnectors_proven(zone.settings, records));
 }
 
-TEST_F(BreakerSelectionTest, FarEndOfABreakerFailureIsIsolatedOnlyWithoutACurrentThroughItsDisconnector) {
-  const SubstationConfig config{
-      .id = NodeId{1}, .terminals = {{.id = TerminalId{2}}, {.id = TerminalId{3}}}, .zones = {zone}};
-  const ZoneConfig failure{.kind = ZoneKind::breaker_failure,
-                           .terminals = {zone.terminals[0]},
-                           .far_breakers = {{{TerminalId{0}, make_ids({2, 3})}}}};
-  const auto is_isolated = [&] {
-    return are_far_breakers_isolated(failure, {.breakers = {TerminalId{1}, TerminalId{2}, TerminalId{3}}}, config,
-                                     std::array{get_record(2), get_record(3)});
-  };
-  set_currents({0, 0, 1, -1});
-  EXPECT_FALSE(is_isolated());
+TEST_F(BreakerSelectionTest, ClosedEndWithoutInfeedIsOmittedOnlyIfItsVoltageOrASecondPositionAgrees) {
+  const std::array<const TerminalRecord*, 4> records{&get_record(0), &get_record(1), &get_record(2), &get_record(3)};
+  isolate_end(0);
+  set_currents({4, 3, 1, -1});
+  get_record(0).since_age_ms = kPersistenceTickCount;
+  get_record(0).end.voltage_change = 100;
+  get_record(2).end.voltage_change = 95;
+  EXPECT_TRUE(are_disconnectors_proven(zone.settings, records));
+  get_record(2).set_flag(TerminalFlag::breaker_closed);
+  EXPECT_FALSE(are_disconnectors_proven(zone.settings, records));
+  get_record(2).end.voltage_change = 80;
+  EXPECT_TRUE(are_disconnectors_proven(zone.settings, records));
+  get_record(2).end.is_coupled = true;
+  EXPECT_FALSE(are_disconnectors_proven(zone.settings, records));
   isolate_end(1);
-  EXPECT_TRUE(is_isolated());
-  set_currents({0, 0, 1, -0.5});
-  EXPECT_FALSE(is_isolated());
+  EXPECT_TRUE(are_disconnectors_proven(zone.settings, records));
+}
+
+/// The breaker of terminal 0 has failed, and substation 1 judges its own.
+class FarConnectionTest : public BreakerSelectionTest {
+ protected:
+  FarConnection judge_far_end(FailureSide side, const EndState& far) {
+    const SubstationConfig config{
+        .id = NodeId{1}, .terminals = {{.id = TerminalId{2}}, {.id = TerminalId{3}}}, .zones = {zone}};
+    const ZoneConfig failure{.kind = ZoneKind::breaker_failure,
+                             .terminals = {zone.terminals[0]},
+                             .far_breakers = {{{TerminalId{0}, make_ids({2, 3})}}}};
+    get_record(0).end = {.voltage_dip = 12, .failure_sides = {side}};
+    get_record(2).end = get_record(3).end = far;
+    return find_far_connection(failure, {.breakers = {TerminalId{1}, TerminalId{2}, TerminalId{3}}}, evidence, config,
+                               std::array{get_record(2), get_record(3)});
+  }
+};
+
+TEST_F(FarConnectionTest, CurrentThroughTheLineOutweighsEveryPosition) {
+  EXPECT_EQ(judge_far_end(FailureSide::connected, {.voltage_dip = 12}), FarConnection::connected);
+  EXPECT_EQ(judge_far_end(FailureSide::reads_open, {.is_isolated = true, .has_through_current = true}),
+            FarConnection::connected);
+}
+
+TEST_F(FarConnectionTest, OneOpenPositionNeedsTheVoltagesOrOpenBreakers) {
+  EXPECT_EQ(judge_far_end(FailureSide::reads_open, {.voltage_dip = 4}), FarConnection::separated);
+  EXPECT_EQ(judge_far_end(FailureSide::connected, {.is_isolated = true, .voltage_dip = 4}), FarConnection::separated);
+  EXPECT_EQ(judge_far_end(FailureSide::reads_open, {.voltage_dip = 11}), FarConnection::unknown);
+  EXPECT_EQ(judge_far_end(FailureSide::reads_open, {.is_isolated = true, .voltage_dip = 12}), FarConnection::separated);
+  get_record(2).direction = get_record(3).direction = Direction::open;
+  EXPECT_EQ(judge_far_end(FailureSide::reads_open, {.voltage_dip = 12}), FarConnection::separated);
+}
+
+TEST_F(FarConnectionTest, IdleClosedPositionNeedsAFarEndThatTheLineAloneEnergizes) {
+  EXPECT_EQ(judge_far_end(FailureSide::reads_closed, {.voltage_dip = 12}), FarConnection::unknown);
+  EXPECT_EQ(judge_far_end(FailureSide::connected, {.is_unproven = true, .voltage_dip = 12}), FarConnection::unknown);
+  EXPECT_EQ(judge_far_end(FailureSide::reads_closed, {.is_coupled = true, .voltage_dip = 4}), FarConnection::unknown);
+  EXPECT_EQ(judge_far_end(FailureSide::reads_closed, {.is_coupled = true, .voltage_dip = 12}),
+            FarConnection::connected);
 }
 
 TEST_F(BreakerSelectionTest, SaturatedInflowIsRestrainedOnlyByALinearOutflow) {

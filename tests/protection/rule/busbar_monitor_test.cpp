@@ -88,6 +88,25 @@ TEST_F(BusbarMonitorTest, SeesATieOpenDuringADisturbanceAlthoughItsPositionIsLat
   EXPECT_EQ(records[3].omitted_breakers.mask, 0b01100);
 }
 
+TEST_F(BusbarMonitorTest, RemembersTheUnreportedTransferOfAnIdleBayUntilAnInputChanges) {
+  constexpr std::array kIdleBayLoads{4.0, 0.0, -2.5, -1.5, 4.0};
+  const auto trips_fault = [&] {
+    run_ticks(100, kIdleBayLoads);
+    fault_onset = tick;
+    run_ticks(3, {-20, 0, -12, -15, 27});
+    fault_onset.reset();
+    return records[0].has_flag(TerminalFlag::bus_faulted);
+  };
+  EXPECT_TRUE(trips_fault());
+  run_ticks(60, {4, 0, -2.5, -1.5, 2.7});
+  EXPECT_FALSE(trips_fault());
+  EXPECT_LT(monitor.get_mismatch_start(), tick - 100ms);
+  open_disconnectors[1] = 0b01;
+  EXPECT_TRUE(trips_fault());
+  EXPECT_EQ(records[0].omitted_breakers.mask, 0b01110);
+  EXPECT_EQ(monitor.get_mismatch_start(), Tick::max());
+}
+
 TEST_F(BusbarMonitorTest, OnlyAWrongPositionRaisesTheStationsAlarm) {
   const SubstationConfig config = make_config();
   StationMonitor station(config);

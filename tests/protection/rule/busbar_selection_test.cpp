@@ -1,7 +1,6 @@
 #include <gmock/gmock.h>
 
 #include "protection/measurement/busbar_selection.hpp"
-#include "support/expected_failure.hpp"
 
 namespace wabp {
 namespace {
@@ -23,7 +22,8 @@ class BusbarSelectionTest : public testing::Test {
 
   /// Returns the selected bays as a mask, or 0 for a refusal.
   unsigned long select_bays(const BayCurrents& currents) const {
-    return select_faulted_busbars(layout, {connections, loads, currents, are_cts_linear})
+    return select_faulted_busbars(layout, {connections, loads, currents, nonlinear_phases, is_settled,
+                                           has_unreported_switching, open_bays, separate_busbars})
         .value_or(BusbarSelection{})
         .bays.to_ulong();
   }
@@ -32,7 +32,11 @@ class BusbarSelectionTest : public testing::Test {
   BayConnections connections{kFirst, kFirst, kSecond, kSecond, kSecond};
   BayCurrents loads = make_currents({3, 1, -2.5, -1.5, 4});
   BayCurrents first_busbar_fault = make_currents({-20, -7, -12, -15, 27});
-  bool are_cts_linear = true;
+  unsigned nonlinear_phases = 0;
+  bool is_settled = false;
+  bool has_unreported_switching = false;
+  BaySet open_bays;
+  std::array<BusbarSet, kMaxBusbars> separate_busbars{};
 };
 
 TEST_F(BusbarSelectionTest, SelectsTheUnbalancedBusbar) {
@@ -67,7 +71,7 @@ TEST_F(BusbarSelectionTest, AFailedCoreOfTheCouplerSelectsNoHealthyBusbar) {
 
 TEST_F(BusbarSelectionTest, ASaturatedCouplerIsRefusedAlsoBesideAWrongTie) {
   first_busbar_fault[4].fill({10.0});
-  are_cts_linear = false;
+  nonlinear_phases = 0b111;
   EXPECT_EQ(select_bays(first_busbar_fault), 0);
   connections[1] = kBoth;
   EXPECT_EQ(select_bays(first_busbar_fault), 0);
@@ -88,16 +92,68 @@ TEST_F(BusbarSelectionTest, RefusesATieThatEqualLoadsLeaveIdleInAFault) {
 TEST_F(BusbarSelectionTest, AnIdleBayOnAnotherBusbarThanItsInputsShowIsNotTripped) {
   loads = make_currents({4, 0, -2.5, -1.5, 4});
   // Bay 1 has been moved to the second busbar, and both of its positions are late.
-  const std::size_t bays = select_bays(make_currents({-20, 0, -12, -15, 27}));
-  expect_known_failure("a bay without current follows its position inputs", [&] { EXPECT_FALSE(BaySet(bays)[1]); });
+  const BayCurrents fault = make_currents({-20, 0, -12, -15, 27});
+  has_unreported_switching = true;
+  EXPECT_EQ(select_bays(fault), 0);
+  open_bays[1] = true;
+  EXPECT_EQ(select_bays(fault), 0b10011);
 }
 
-TEST_F(BusbarSelectionTest, ARealTieMergesTheBusbars) {
-  connections[1] = kBoth;
-  loads[4].fill({2.0});
+TEST_F(BusbarSelectionTest, AnIdleBayFollowsItsInputsOnlyIfTheCouplersLoadWouldHaveShownATransfer) {
+  const BayCurrents fault = make_currents({-20, 0, -12, -15, 27});
+  loads = make_currents({4, 0, -2.5, -1.5, 4});
+  EXPECT_EQ(select_bays(fault), 0b10011);
+  loads = make_currents({0.3, 0, -2.5, 2.2, 0.3});
+  EXPECT_EQ(select_bays(fault), 0);
+}
+
+TEST_F(BusbarSelectionTest, RefusesBesideAClosedIdleBayThatReadsOnNoBusbar) {
+  loads = make_currents({4, 0, -2.5, -1.5, 4});
+  connections[1] = {};
+  EXPECT_EQ(select_bays(make_currents({-20, 0, -12, -15, 27})), 0);
+}
+
+TEST_F(BusbarSelectionTest, RefusesIfASelectorThatReadsOpenWouldCarryNoCurrent) {
+  const BayCurrents fault = make_currents({-20, -27, -4, -5, 9});
+  loads = make_currents({-4, 3, 0.5, 0.5, -1});
+  EXPECT_EQ(select_bays(fault), 0);
+  loads = make_currents({-4, 2, 1, 1, -2});
+  EXPECT_EQ(select_bays(fault), 0b10011);
+}
+
+TEST_F(BusbarSelectionTest, WithAnOpenCouplerOnlyTheVoltagesExcludeATie) {
+  open_bays[4] = true;
+  loads = make_currents({-2, 2, 1, -1, 0});
+  const BayCurrents fault = make_currents({-20, -9, 1, -1, 0});
+  EXPECT_EQ(select_bays(fault), 0);
+  separate_busbars = {kSecond, kFirst};
+  EXPECT_EQ(select_bays(fault), 0b10011);
+}
+
+/// The tie of bay 1 carries 2 pu of the load.
+class BusbarTieTest : public BusbarSelectionTest {
+ protected:
+  BusbarTieTest() {
+    connections[1] = kBoth;
+    loads[4].fill({2.0});
+  }
+};
+
+TEST_F(BusbarTieTest, MergesTheBusbarsIfItConductsInALinearPhase) {
   first_busbar_fault[4].fill({15.0});
-  are_cts_linear = false;
+  nonlinear_phases = 0b110;
   EXPECT_EQ(select_bays(first_busbar_fault), 0b01111);
+  nonlinear_phases = 0b111;
+  EXPECT_EQ(select_bays(first_busbar_fault), 0);
+}
+
+TEST_F(BusbarTieTest, IsRefusedWhileItsCurrentMayBeLeavingThePhasors) {
+  EXPECT_EQ(select_bays(first_busbar_fault), 0);
+  const BayCurrents with_tie_load = make_currents({-20, -7, -4, -4, 6});
+  EXPECT_EQ(select_bays(with_tie_load), 0);
+  is_settled = true;
+  EXPECT_EQ(select_bays(with_tie_load), 0b01111);
+  EXPECT_EQ(select_bays(first_busbar_fault), 0);
 }
 
 }  // namespace

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "common/core/phasor_math.hpp"
+
 namespace wabp {
 namespace {
 
@@ -20,6 +22,7 @@ class EndMonitorTest : public testing::Test {
     measurement.terminals[0].open_disconnectors = measurement.terminals[1].open_disconnectors = reads_open ? 1 : 0;
     measurement.terminals[0].current = {first_pu};
     measurement.terminals[1].current = {second_pu};
+    measurement.buses[0].voltage = scale_phasors({1, {-0.5, -0.866}, {-0.5, 0.866}}, voltage_pu);
     measurement.terminals[0].is_valid = measurement.terminals[1].is_valid = true;
     for (int count = 0; count < tick_count; ++count) {
       monitor.update_records(measurement, opposites, records);
@@ -31,10 +34,11 @@ class EndMonitorTest : public testing::Test {
   EndMonitor monitor{make_config()};
   Measurement measurement{.buses = std::vector<BusMeasurement>(1), .terminals = std::vector<TerminalMeasurement>(2)};
   std::array<TerminalRecord, 2> records{};
+  double voltage_pu = 1;
 };
 
 TEST_F(EndMonitorTest, OpenPositionCountsOnlyAfterACycleWithoutCurrent) {
-  EXPECT_EQ(run_ticks(100, false, 1, -0.5), EndState{.number = 2});
+  EXPECT_EQ(run_ticks(100, false, 1, -0.5), (EndState{.number = 2, .has_through_current = true}));
   EXPECT_FALSE(run_ticks(100, true, 1, -0.5).is_isolated);
   EXPECT_FALSE(run_ticks(10, true, 1, -1).is_isolated);
   EXPECT_TRUE(run_ticks(10, true, 1, -1).is_isolated);
@@ -63,18 +67,28 @@ TEST_F(EndMonitorTest, OnlyACurrentThatOutlastsAFaultRefutesAnOpenPosition) {
   EXPECT_FALSE(run_ticks(100, true, 5, 5).is_isolated);
 }
 
-TEST_F(EndMonitorTest, BreakerFailureKeepsTheOmissionOfItsFirstTick) {
+TEST_F(EndMonitorTest, FaultThatStopsTheLoadLeavesTheDisconnectorProven) {
+  records[0].set_flag(TerminalFlag::breaker_closed);
+  run_ticks(100, false, 1, 1);
+  voltage_pu = 0.25;
+  const EndState state = run_ticks(500, false, 0, 0);
+  EXPECT_FALSE(state.is_unproven);
+  EXPECT_EQ(state.voltage_dip, 12);
+  EXPECT_TRUE(run_ticks(600, false, 0, 0).is_unproven);
+}
+
+TEST_F(EndMonitorTest, BreakerFailureKeepsTheSideOfItsFirstTick) {
   run_ticks(100, true, 5, -5);
   records[0].set_flag(TerminalFlag::breaker_failed);
-  EXPECT_TRUE(run_ticks(1, true, 5, -5).omits_far_breakers);
-  EXPECT_TRUE(run_ticks(1, false, 5, 0).omits_far_breakers);
+  EXPECT_EQ(run_ticks(1, true, 5, -5).failure_sides[0], FailureSide::reads_open);
+  EXPECT_EQ(run_ticks(1, false, 5, 0).failure_sides[0], FailureSide::reads_open);
 }
 
 TEST_F(EndMonitorTest, BreakerFailureTripsTheFarEndThatFeedsItThroughAnOpenPosition) {
   run_ticks(100, true, 0, 0);
   records[0].direction = Direction::forward;
   records[0].set_flag(TerminalFlag::breaker_failed);
-  EXPECT_FALSE(run_ticks(1, true, 5, -2).omits_far_breakers);
+  EXPECT_EQ(run_ticks(1, true, 5, -2).failure_sides[0], FailureSide::connected);
 }
 
 }  // namespace

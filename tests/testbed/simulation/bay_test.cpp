@@ -1,7 +1,6 @@
 #include <fmt/core.h>
 #include <boost/algorithm/string/replace.hpp>
 
-#include "support/expected_failure.hpp"
 #include "support/station_examples.hpp"
 #include "support/temporary_directory.hpp"
 #include "testbed/simulation/simulated_run.hpp"
@@ -36,11 +35,36 @@ class BayFault : public testing::Test {
                            get_breaker_name);
     std::ranges::transform(report.faults.at(0).tripped_breakers, std::back_inserter(tripped_breakers),
                            get_breaker_name);
+    std::ranges::transform(report.faults.at(0).later_stages, std::back_inserter(later_outcomes), &StageReport::outcome);
     std::ranges::transform(report.violations, std::back_inserter(violations), &Violation::detail);
   }
 
+  /// Makes `grid_path` a copy in which the first `text` of `file_name` is replaced.
+  void edit_grid(const std::string& file_name, const std::string& text, const std::string& replacement) {
+    if (grid_path != directory.get_path()) {
+      std::filesystem::copy(std::exchange(grid_path, directory.get_path()), directory.get_path());
+    }
+    directory.write_file(file_name,
+                         boost::replace_first_copy(directory.read_file(grid_path / file_name), text, replacement));
+  }
+
+  /// Shortens ASH-BEL-1 to 5 km, so that its charging current does not contradict the position input of DS01.
+  void shorten_line() {
+    edit_grid("lines.csv", "ASH_L0,BEL400,,400,115,3.2,37,520,30,110", "ASH_L0,BEL400,,400,5,0.14,1.6,23,1.3,4.8");
+  }
+
+  /// Events that leave BEL400 without load and infeed.
+  static constexpr std::string_view kUnloadingEvents =
+      "{at_ms = 100, action = 'switch', state = 'open', name = 'ASH-BEL-2 at BEL400'},"
+      "{at_ms = 100, action = 'switch', state = 'open', name = 'BEL-CAR at BEL400'},"
+      "{at_ms = 100, action = 'switch', state = 'open', name = 'BEL-AT1 at BEL400'}";
+  static constexpr std::string_view kWrongPositionEvent =
+      "{at_ms = 200, action = 'instrument_failure', kind = 'wrong_position', target = 'DS01'}";
+
+  TemporaryDirectory directory;
   std::filesystem::path grid_path = get_station_example_path("breaker-and-a-half");
   FaultOutcome outcome = FaultOutcome::unreported;
+  std::vector<FaultOutcome> later_outcomes;
   std::vector<std::string> necessary_breakers;
   std::vector<std::string> tripped_breakers;
   std::vector<std::string> violations;
@@ -68,17 +92,10 @@ TEST_F(BayFault, StubIsRefusedWhileItsOpenDisconnectorReadsClosed) {
 
 TEST_F(BayFault, BreakerFailureSparesAFarEndBehindItsOpenDisconnector) {
   // Gives the far end of ASH-CAR two breakers and a disconnector.
-  const TemporaryDirectory directory;
-  std::filesystem::copy(grid_path, directory.get_path());
-  grid_path = directory.get_path();
-  directory.write_file("lines.csv", boost::replace_first_copy(directory.read_file(grid_path / "lines.csv"),
-                                                              "ASH_N1,CAR400", "ASH_N1,CAR_L"));
-  directory.write_file("buses.csv", directory.read_file(grid_path / "buses.csv") +
-                                        "CAR_N,Carver,400,0,0\nCAR_L,Carver,400,0,0\nCAR400B,Carver,400,50,10\n");
-  directory.write_file(
-      "breakers.csv",
-      directory.read_file(grid_path / "breakers.csv") +
-          "CB31,CAR400,CAR_N,breaker,,\nCB32,CAR_N,CAR400B,breaker,,\nDS31,CAR_N,CAR_L,disconnector,,\n");
+  edit_grid("lines.csv", "ASH_N1,CAR400", "ASH_N1,CAR_L");
+  edit_grid("buses.csv", "ASH_L0", "CAR_N,Carver,400,0,0\nCAR_L,Carver,400,0,0\nCAR400B,Carver,400,50,10\nASH_L0");
+  edit_grid("breakers.csv", "DS01",
+            "CB31,CAR400,CAR_N,breaker,,\nCB32,CAR_N,CAR400B,breaker,,\nDS31,CAR_N,CAR_L,disconnector,,\nDS01");
   simulate_fault("name = 'DS31'", "element_name = 'ASH-BEL-1', stuck_breaker_name = 'CB02'");
   EXPECT_EQ(outcome, FaultOutcome::on_time);
   EXPECT_THAT(tripped_breakers, UnorderedElementsAre("CB01", "CB02", "ASH-BEL-1 at BEL400", "CB03"));
@@ -88,50 +105,96 @@ TEST_F(BayFault, BreakerFailureSparesAFarEndBehindItsOpenDisconnector) {
 TEST_F(BayFault, BreakerFailureBesideAnOpenDisconnectorThatReadsClosed) {
   simulate_fault("name = 'DS01', position_delay_ms = 1000", "element_name = 'ASH-CAR', stuck_breaker_name = 'CB02'");
   EXPECT_EQ(outcome, FaultOutcome::on_time);
-  expect_known_failure("the stage trips the far end of the isolated line", [&] { EXPECT_THAT(violations, IsEmpty()); });
+  EXPECT_THAT(tripped_breakers, UnorderedElementsAre("CB02", "CB03", "ASH-CAR at CAR400", "CB01"));
+  EXPECT_THAT(violations, IsEmpty());
 }
 
 TEST_F(BayFault, IdleLineWithAClosedDisconnectorThatReadsOpen) {
-  // Shortens ASH-BEL-1 to 5 km, so that its charging current does not contradict the position input of DS01.
-  const TemporaryDirectory directory;
-  std::filesystem::copy(grid_path, directory.get_path());
-  grid_path = directory.get_path();
-  directory.write_file("lines.csv", boost::replace_first_copy(directory.read_file(grid_path / "lines.csv"),
-                                                              "ASH_L0,BEL400,,400,115,3.2,37,520,30,110",
-                                                              "ASH_L0,BEL400,,400,5,0.14,1.6,23,1.3,4.8"));
-  // The three open breakers leave BEL400 without load and infeed.
+  shorten_line();
+  simulate_fault_after(fmt::format("{}, {}", kUnloadingEvents, kWrongPositionEvent), "element_name = 'ASH-BEL-1'");
+  ASSERT_THAT(necessary_breakers, UnorderedElementsAre("CB01", "CB02", "ASH-BEL-1 at BEL400"));
+  EXPECT_EQ(outcome, FaultOutcome::refused);
+  EXPECT_THAT(violations, IsEmpty());
+}
+
+TEST_F(BayFault, StubBesideAnIdleParallelLineIsRefusedWhileItsOpenDisconnectorReadsClosed) {
+  shorten_line();
+  edit_grid("lines.csv", "ASH_N2,BEL400,,400,115,3.2,37,520,30,110", "ASH_N2,BEL400,,400,1,0.03,0.3,4,0.3,1");
+  edit_grid("lines.csv", "0.14,1.6,23", "0.14,1.6,4");
   simulate_fault_after(
-      "{at_ms = 100, action = 'switch', state = 'open', name = 'ASH-BEL-2 at BEL400'},"
       "{at_ms = 100, action = 'switch', state = 'open', name = 'BEL-CAR at BEL400'},"
       "{at_ms = 100, action = 'switch', state = 'open', name = 'BEL-AT1 at BEL400'},"
-      "{at_ms = 200, action = 'instrument_failure', kind = 'wrong_position', target = 'DS01'}",
-      "element_name = 'ASH-BEL-1'");
-  ASSERT_THAT(necessary_breakers, UnorderedElementsAre("CB01", "CB02", "ASH-BEL-1 at BEL400"));
-  expect_known_failure("an idle line's disconnector that reads open omits an end without infeed",
-                       [&] { EXPECT_THAT(violations, IsEmpty()); });
+      "{at_ms = 100, action = 'switch', state = 'open', name = 'DS01', position_delay_ms = 2000}",
+      "element_name = 'ASH_N0'");
+  EXPECT_EQ(outcome, FaultOutcome::refused);
+  EXPECT_THAT(violations, IsEmpty());
+}
+
+TEST_F(BayFault, BreakerFailureTripsTheFarEndOfAnIdleLine) {
+  shorten_line();
+  simulate_fault_after(std::string(kUnloadingEvents), "element_name = 'ASH-CAR', stuck_breaker_name = 'CB02'");
+  EXPECT_THAT(tripped_breakers, testing::Contains("ASH-BEL-1 at BEL400"));
+  EXPECT_THAT(violations, IsEmpty());
+}
+
+TEST_F(BayFault, BreakerFailureIsLateBesideAnIdleLineWhoseClosedDisconnectorReadsOpen) {
+  shorten_line();
+  simulate_fault_after(fmt::format("{}, {}", kUnloadingEvents, kWrongPositionEvent),
+                       "element_name = 'ASH-CAR', stuck_breaker_name = 'CB02'");
+  EXPECT_THAT(later_outcomes, testing::ElementsAre(FaultOutcome::late));
+  EXPECT_THAT(violations, IsEmpty());
+}
+
+TEST_F(BayFault, BreakerFailureTripsALocalFarEndOnlyThroughAClosedDisconnector) {
+  edit_grid("transformers.csv", "ASH_N3", "ASH_T");
+  edit_grid("buses.csv", "ASH_L0", "ASH_T,Ashford,400,0,0\nASH_L0");
+  edit_grid("breakers.csv", "DS01", "DS23,ASH_N3,ASH_T,disconnector,,\nDS01");
+  const std::string fault = "element_name = 'ASH-BEL-2', stuck_breaker_name = 'CB22', type = 'abc'";
+  simulate_fault("name = 'CB01'", fault);
+  EXPECT_THAT(std::exchange(tripped_breakers, {}), testing::Contains("ASH-AT1 at ASH230"));
+  for (const int delay_ms : {0, 1000}) {
+    simulate_fault(fmt::format("name = 'DS23', position_delay_ms = {}", delay_ms), fault);
+    EXPECT_THAT(std::exchange(tripped_breakers, {}), testing::Not(testing::Contains("ASH-AT1 at ASH230")));
+  }
+  EXPECT_THAT(violations, IsEmpty());
+}
+
+TEST_F(BayFault, IdleBayWhoseTransferNeitherPositionShows) {
+  // The open breaker behind BEL-AT1 leaves CB4 without current.
+  grid_path = get_station_example_path("double-busbar");
+  simulate_fault_after(
+      "{at_ms = 0, action = 'switch', state = 'open', name = 'BEL-AT1 at BEL230'},"
+      "{at_ms = 200, action = 'switch', state = 'closed', name = 'DS4A', position_delay_ms = 2000},"
+      "{at_ms = 300, action = 'switch', state = 'open', name = 'DS4B', position_delay_ms = 2000}",
+      "element_name = 'BEL400B', type = 'abc'");
+  ASSERT_THAT(necessary_breakers, UnorderedElementsAre("BC", "CB2"));
+  EXPECT_EQ(outcome, FaultOutcome::refused);
+  EXPECT_THAT(violations, IsEmpty());
 }
 
 TEST_F(BayFault, BusbarTieWithoutCurrentThatReadsOpen) {
-  // With CB4 open, the parallel circuits of CB1 and CB2 carry equal currents, so DS1B carries none.
+  // With CB4 open, the parallel circuits of CB1 and CB2 carry currents in the ratio of the impedances of the
+  // coupler and of a selector, so DS1B carries none.
   grid_path = get_station_example_path("double-busbar");
+  edit_grid("lines.csv", "BEL_N2,,400,115,3.2,37,520,30,110", "BEL_N2,,400,115,9.6,111,173,90,330");
   simulate_fault_after(
       "{at_ms = 100, action = 'switch', state = 'open', name = 'CB4'},"
       "{at_ms = 100, action = 'switch', state = 'closed', name = 'DS1B', position_delay_ms = 2000}",
       "element_name = 'BEL400A'");
   ASSERT_THAT(necessary_breakers, UnorderedElementsAre("CB1", "CB2", "CB3"));
-  expect_known_failure("a tie without current that reads open omits the other busbar's breakers",
-                       [&] { EXPECT_THAT(violations, IsEmpty()); });
+  EXPECT_EQ(outcome, FaultOutcome::refused);
+  EXPECT_THAT(violations, IsEmpty());
 }
 
 TEST_F(BayFault, BusbarTieThatOpened10MsBeforeAndReadsClosed) {
   grid_path = get_station_example_path("double-busbar");
   simulate_fault_after(
-      "{at_ms = 100, action = 'switch', state = 'closed', name = 'DS3B'},"
-      "{at_ms = 590, action = 'switch', state = 'open', name = 'DS3A', position_delay_ms = 1000}",
+      "{at_ms = 100, action = 'switch', state = 'closed', name = 'DS1B'},"
+      "{at_ms = 590, action = 'switch', state = 'open', name = 'DS1A', position_delay_ms = 1000}",
       "element_name = 'BEL400A'");
-  ASSERT_THAT(necessary_breakers, UnorderedElementsAre("BC", "CB1"));
-  expect_known_failure("a tie that opened under 30 ms before the fault and reads closed trips both busbars",
-                       [&] { EXPECT_THAT(violations, IsEmpty()); });
+  ASSERT_THAT(necessary_breakers, UnorderedElementsAre("BC", "CB3"));
+  EXPECT_EQ(outcome, FaultOutcome::refused);
+  EXPECT_THAT(violations, IsEmpty());
 }
 
 }  // namespace
