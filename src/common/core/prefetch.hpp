@@ -15,4 +15,8 @@ inline constexpr std::size_t kCacheLineSize = 64;
   asm volatile("");
 }
 
+[[gnu::always_inline]] inline void prefetch_items(const auto& items) {
+  prefetch_bytes(items.data(), items.size() * sizeof *items.data());
+}
+
 }  // namespace wabp

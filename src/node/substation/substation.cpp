@@ -130,6 +130,9 @@ void Substation::on_datagram(ByteSpan datagram, Timestamp received_at, const Clo
 void Substation::on_timer(const ClockReading& clock, Timestamp drained_until) {
   update_clock(clock);
   station_.breaker_driver.set_clock_state(station_.clock_monitor.is_good());
+  if (now_ >= last_read_tick_ + 1ms) {
+    station_.monitor.prefetch_state();
+  }
   while (const Measurement* measurement = measurement_source_.read_measurement(now_)) {
     process_measurement(*measurement);
   }
@@ -191,6 +194,7 @@ void Substation::process_measurement(const Measurement& measurement) {
   if (!admit_tick(measurement.tick)) {
     return;
   }
+  station_.history.prefetch_slot(measurement.tick);
   const auto records =
       monitor_measurement(measurement, station_.clock_monitor.is_good() && remaining_step_time_ == Duration{});
   remaining_step_time_ = std::max<Duration>(remaining_step_time_ - 1ms, {});

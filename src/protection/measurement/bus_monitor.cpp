@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "common/core/errors.hpp"
+#include "common/core/prefetch.hpp"
 #include "protection/measurement/record_encoding.hpp"
 
 namespace wabp {
@@ -83,6 +84,13 @@ void BusMonitor::discard_trips() {
   for (Terminal& terminal : terminals_) {
     terminal.monitor.discard_trip();
   }
+}
+
+void BusMonitor::prefetch_state() const {
+  if (has_two_cores_) {
+    two_cores_.prefetch_state();
+  }
+  prefetch_items(terminals_);
 }
 
 std::optional<std::size_t> BusMonitor::find_failed_core(std::size_t terminal_index) const {

@@ -27,6 +27,7 @@ class BusMonitor {
   /// Has no effect if SubstationConfig::terminals[`terminal_index`] is on another bus section.
   void on_trip(std::size_t terminal_index, const Window& window, Timestamp time, TripPhases phases);
   void discard_trips();
+  void prefetch_state() const;
   /// Returns nothing for a terminal of another bus section.
   std::optional<std::size_t> find_failed_core(std::size_t terminal_index) const;
   /// Returns the reading of that terminal's core in use. `measurement` must be the latest, and valid for the section.

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <functional>
 
+#include "common/core/prefetch.hpp"
+
 namespace wabp {
 namespace {
 
@@ -83,6 +85,12 @@ std::span<const TerminalRecord> StationMonitor::process_measurement(const Measur
     last_good_tick_ = last_tick_;
   }
   return records_;
+}
+
+void StationMonitor::prefetch_state() const {
+  prefetch_items(records_);
+  prefetch_items(buses_);
+  std::ranges::for_each(buses_, &BusMonitor::prefetch_state);
 }
 
 void StationMonitor::select_voltages(const Measurement& measurement) {

@@ -29,6 +29,9 @@ class StationMonitor {
     return busbars_.empty() ? opposites_.get_completed(measurement) : with_selected_voltages_;
   }
 
+  /// Starts loading the state that process_measurement() reads into the cache.
+  void prefetch_state() const;
+
   /// Discards all history.
   void reset_state();
   /// Clears MonitorState::is_starting, for a process that continues the measurements of its predecessor.

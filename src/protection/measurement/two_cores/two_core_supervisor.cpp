@@ -1,6 +1,7 @@
 #include "protection/measurement/two_cores/two_core_supervisor.hpp"
 
 #include "common/core/phasor_math.hpp"
+#include "common/core/prefetch.hpp"
 #include "common/core/reporting_threshold.hpp"
 #include "protection/measurement/bus_sum_monitor.hpp"
 
@@ -82,6 +83,11 @@ TwoCoreSupervisor::TwoCoreSupervisor(std::span<const TerminalConfig> terminals, 
     cts_.emplace_back(thresholds_pu);
     terminals_.push_back({.max_inrush_pu = compute_max_inrush(terminal)});
   }
+}
+
+void TwoCoreSupervisor::prefetch_state() const {
+  prefetch_items(cts_);
+  prefetch_items(terminals_);
 }
 
 bool TwoCoreSupervisor::add_measurements(Tick tick, const BusMeasurement& bus, double superimposed_pu,

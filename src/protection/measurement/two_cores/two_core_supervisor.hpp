@@ -28,6 +28,7 @@ class TwoCoreSupervisor {
   /// In a double busbar, those that are on another busbar than the VT's. They carry load while that one is isolated.
   void set_foreign_terminals(TerminalSet terminals) { foreign_terminals_ = terminals; }
 
+  void prefetch_state() const;
   BusVerdict get_verdict() const { return verdict_; }
   /// Returns the measurement with the reading of the preferred core. It has a second core while the two disagree.
   const TerminalMeasurement& get_reading(std::size_t position) const { return terminals_[position].reading; }
