@@ -68,10 +68,11 @@ PersistenceInterlock::BusZoneSample PersistenceInterlock::measure_bus(const Zone
       values.differential += core.samples[phase];
       values.largest_current = std::max(values.largest_current, std::abs(core.samples[phase]));
       // A reversed core imitates a through current.
-      if (!ct.second_core || ct.increment[phase] * ct.second_core->increment[phase] >= 0) {
-        values.through_increment += std::abs(core.increment[phase]);
-        increment_sums[phase] += core.increment[phase];
-      }
+      const bool do_cores_agree = !ct.second_core || ct.increment[phase] * ct.second_core->increment[phase] >= 0;
+      // An index instead of a branch, which the sign of the noise would make unpredictable.
+      const double increment_pu = std::array{0.0, core.increment[phase]}[do_cores_agree ? 1 : 0];
+      values.through_increment += std::abs(increment_pu);
+      increment_sums[phase] += increment_pu;
     }
   }
   for (std::size_t phase = 0; phase < kPhaseCount; ++phase) {

@@ -151,16 +151,22 @@ void BusMonitor::update_records(const Measurement& measurement, bool is_clock_go
         record.checkpoints.empty() ? UnitSkew{} : UnitSkew::encode(skew_monitor_.get_skew_bound(position));
     TerminalInput input{get_reading(measurement, position), conditions, oldest.get_current(position)};
     input.is_isolated = measurement.terminals[terminal.index].open_disconnectors != 0;
-    std::optional<RedundantReading> redundant_reading;
     if (terminal.monitor.has_failure_timer()) {
-      redundant_reading = compute_redundant_reading(measurement.terminals[terminal.index], sample_, position);
-      input.redundant_reading = &*redundant_reading;
-    }
-    if (has_two_cores_) {
-      two_cores_.update_record(position, input, terminal.monitor, record);
+      const RedundantReading redundant_reading =
+          compute_redundant_reading(measurement.terminals[terminal.index], sample_, position);
+      input.redundant_reading = &redundant_reading;
+      update_terminal_record(position, input, record);
     } else {
-      one_core_.update_record(position, input, terminal.monitor, record);
+      update_terminal_record(position, input, record);
     }
+  }
+}
+
+void BusMonitor::update_terminal_record(std::size_t position, TerminalInput& input, TerminalRecord& record) {
+  if (has_two_cores_) {
+    two_cores_.update_record(position, input, terminals_[position].monitor, record);
+  } else {
+    one_core_.update_record(position, input, terminals_[position].monitor, record);
   }
 }
 

@@ -46,6 +46,7 @@ class BusMonitor {
   static std::size_t get_history_length(const std::vector<Terminal>& terminals);
 
   const TerminalMeasurement& get_reading(const Measurement& measurement, std::size_t position) const;
+  void update_terminal_record(std::size_t position, TerminalInput& input, TerminalRecord& record);
   bool read_cores(const Measurement& measurement);
   bool read_sample(const Measurement& measurement);
   void advance_checkpoints(Tick tick, std::span<TerminalRecord> records);

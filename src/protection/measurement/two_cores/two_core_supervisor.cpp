@@ -354,7 +354,7 @@ double TwoCoreSupervisor::bound_blocked_current(const CtMonitor& ct, const Termi
   return kBlockedPeakRatio * bound_pu;
 }
 
-void TwoCoreSupervisor::update_record(std::size_t position, TerminalInput input, TerminalMonitor& monitor,
+void TwoCoreSupervisor::update_record(std::size_t position, TerminalInput& input, TerminalMonitor& monitor,
                                       TerminalRecord& record) {
   const CtMonitor& ct = cts_[position];
   Terminal& terminal = terminals_[position];
