@@ -43,7 +43,10 @@ void RefusalReporter::on_records(Tick tick, std::span<const TerminalRecord> reco
     return;
   }
   for (std::size_t zone_index = 0; zone_index < zones_.size(); ++zone_index) {
-    detect_suspect(zone_index, tick, records);
+    // Consecutive suspect windows cover a long pickup, because a second fault may begin during it.
+    if (tick >= covered_until_[zone_index]) {
+      detect_suspect(zone_index, tick, records);
+    }
   }
   coverage_.on_pickup(tick);
 }
@@ -61,11 +64,7 @@ void RefusalReporter::detect_suspect(std::size_t zone_index, Tick tick, std::spa
 }
 
 void RefusalReporter::add_suspect(std::size_t zone_index, const Window& window, Tick tick) {
-  // Consecutive suspect windows cover a long pickup, because a second fault may begin during it.
   Tick& covered_until = covered_until_[zone_index];
-  if (tick < covered_until) {
-    return;
-  }
   if (suspects_.size() == suspects_.capacity()) {
     refuse_suspect(suspects_.front(), tick);
     suspects_.erase(suspects_.begin());
