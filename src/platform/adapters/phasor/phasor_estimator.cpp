@@ -4,6 +4,7 @@
 #include <numbers>
 
 #include "common/core/phasor_math.hpp"
+#include "common/core/prefetch.hpp"
 
 namespace wabp {
 namespace {
@@ -89,6 +90,9 @@ void PhasorEstimator::add_sample(Timestamp time, const PhaseSamples& values) {
     return;
   }
   const bool is_continuous = !history_.empty() && interval <= settings_.max_sample_interval;
+  if (is_continuous && history_.full() && to_tick(time - interval - 1ns) != to_tick(time - 1ns)) {
+    prefetch_history();
+  }
   history_.push_back(is_continuous ? history_.back() : Entry{.continuous_since = time});
   Entry& entry = history_.back();
   entry.time = time;
@@ -106,6 +110,22 @@ void PhasorEstimator::add_sample(Timestamp time, const PhaseSamples& values) {
       entry.integrals[harmonic][phase] += trapezoid_weight * (product + last_products_[harmonic][phase]);
       last_products_[harmonic][phase] = product;
     }
+  }
+}
+
+void PhasorEstimator::prefetch_history() const {
+  const auto count_samples = [this](Duration duration) { return static_cast<std::size_t>(duration / last_interval_); };
+  const auto prefetch_entries = [this](std::size_t first_age, std::size_t count, std::size_t size) {
+    for (std::size_t age = first_age; age < std::min(first_age + count, history_.size()); ++age) {
+      prefetch_bytes(&history_[history_.size() - 1 - age], size);
+    }
+  };
+  const std::size_t tick_count = count_samples(1ms);
+  prefetch_entries(history_.size() - tick_count, tick_count, sizeof(Entry));
+  prefetch_entries(count_samples(cycle_ - 1ms), 2, sizeof(Entry));
+  prefetch_entries(count_samples(cycle_ - 1ms) + 2, tick_count, offsetof(Entry, integrals));
+  for (const Duration age : {get_window_length(), slope_interval_}) {
+    prefetch_entries(count_samples(age - 1ms), 2, offsetof(Entry, integrals) + sizeof(ThreePhase));
   }
 }
 

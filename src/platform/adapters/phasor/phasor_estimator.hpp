@@ -76,6 +76,8 @@ class PhasorEstimator {
     PhaseSamples interpolate_values() const;
   };
 
+  /// Starts loading the entries that one tick overwrites or reads, which have left the cache since they were written.
+  void prefetch_history() const;
   /// Returns exp(-j h w t) for each harmonic.
   HarmonicFactors compute_rotations(Timestamp time) const;
   double to_angle(Duration duration) const;
