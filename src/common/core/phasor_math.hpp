@@ -5,6 +5,7 @@
 #include <numbers>
 
 #include "common/core/measurement.hpp"
+#include "common/core/rotation_cache.hpp"
 
 namespace wabp {
 
@@ -63,7 +64,7 @@ inline Phasor compute_positive_sequence(const ThreePhase& phasors) {
 inline Phasor compute_reference_rotation(double frequency_hz, Timestamp time) {
   // Thirty seconds hold whole cycles of every nominal frequency, including 16.7 Hz.
   const std::chrono::duration<double> phase_time = time.time_since_epoch() % 30s;
-  return std::polar(1.0, -2 * std::numbers::pi * frequency_hz * phase_time.count());
+  return compute_cached_rotation(-2 * std::numbers::pi * frequency_hz * phase_time.count());
 }
 
 inline double sum_norms(const ThreePhase& phasors) { return compute_complex_power(phasors, phasors).real(); }

@@ -189,8 +189,8 @@ PhaseSamples PhasorEstimator::interpolate_areas(const Interval& interval) const 
     return after.areas;
   }
   const double angle = to_angle(after.time - before.time);
-  const Phasor whole = std::polar(1.0, angle);
-  const Phasor part = std::polar(1.0, fraction * angle);
+  const Phasor whole = compute_cached_rotation(angle);
+  const Phasor part = compute_cached_rotation(fraction * angle);
   const double before_weight = (project_phasor(whole, part) - whole.real()) / whole.imag();
   const double after_weight = (1 - part.real()) / whole.imag();
   PhaseSamples areas = before.areas;
