@@ -93,9 +93,18 @@ void PhasorEstimator::add_sample(Timestamp time, const PhaseSamples& values) {
   if (is_continuous && history_.full() && to_tick(time - interval - 1ns) != to_tick(time - 1ns)) {
     prefetch_history();
   }
-  history_.push_back(is_continuous ? history_.back() : Entry{.continuous_since = time});
+  static constexpr Entry kEmptyEntry;
+  const Entry& previous = is_continuous ? history_.back() : kEmptyEntry;
+  if (history_.full()) {
+    // This makes the oldest entry the last one without copying any.
+    history_.rotate(history_.begin() + 1);
+  } else {
+    history_.push_back();
+  }
   Entry& entry = history_.back();
   entry.time = time;
+  entry.continuous_since = is_continuous ? previous.continuous_since : time;
+  entry.values = values;
   if (is_continuous && std::exchange(last_interval_, interval) != interval) {
     area_weight_ = std::tan(to_angle(interval) / 2);
   }
@@ -103,11 +112,12 @@ void PhasorEstimator::add_sample(Timestamp time, const PhaseSamples& values) {
   const HarmonicFactors rotations = compute_rotations(time);
 #pragma GCC unroll 3
   for (std::size_t phase = 0; phase < values.size(); ++phase) {
-    entry.areas[phase] += area_weight_ * (std::exchange(entry.values[phase], values[phase]) + values[phase]);
+    entry.areas[phase] = previous.areas[phase] + area_weight_ * (previous.values[phase] + values[phase]);
 #pragma GCC unroll 5
     for (std::size_t harmonic = 0; harmonic < rotations.size(); ++harmonic) {
       const Phasor product = values[phase] * rotations[harmonic];
-      entry.integrals[harmonic][phase] += trapezoid_weight * (product + last_products_[harmonic][phase]);
+      entry.integrals[harmonic][phase] =
+          previous.integrals[harmonic][phase] + trapezoid_weight * (product + last_products_[harmonic][phase]);
       last_products_[harmonic][phase] = product;
     }
   }
