@@ -143,8 +143,9 @@ void WatchdogProcess::run_watchdog(const MasterDaemonConfig& config, const KeyRi
     if (has_master_ended) {
       std::this_thread::sleep_for(watchdog.get_poll_interval());
     } else {
-      wait_for_events(descriptors, watchdog.get_poll_interval());
-      has_master_ended = descriptors[0].revents != 0 || ::pthread_mutex_trylock(&memory_->liveness_mutex) != EBUSY;
+      const timespec deadline = to_timespec(read_monotonic_time() + watchdog.get_max_sleep());
+      has_master_ended = ::pthread_mutex_clocklock(&memory_->liveness_mutex, CLOCK_MONOTONIC, &deadline) != ETIMEDOUT ||
+                         (wait_for_events(descriptors, {}) && descriptors[0].revents != 0);
     }
   }
 }

@@ -33,7 +33,7 @@ void MasterAuthority::on_datagram(Timestamp received_at, Timestamp now) {
 
 void MasterAuthority::renew_watchdog_lease(Timestamp now, bool is_area_disturbed) {
   is_area_disturbed_ = is_area_disturbed;
-  granter_.set_stall_threshold(get_stall_threshold(now));
+  granter_.start_stall_timer(now, get_stall_threshold(now));
   // With this length, the claims of successive bids overlap.
   const Timestamp until = now + std::min(2 * get_bid_interval(), Duration{area_.timing.command_deadline});
   std::ignore = commit_until(until + clock_uncertainty_.behind);

@@ -60,9 +60,10 @@ void PeerGranter::set_grant_lead_time(Duration lead_time) {
   }
 }
 
-void PeerGranter::set_stall_threshold(Duration threshold) {
+void PeerGranter::start_stall_timer(Timestamp now, Duration threshold) {
   if (watchdog_page_ != nullptr) {
     watchdog_page_->set_stall_threshold(threshold);
+    watchdog_page_->set_heartbeat_time(now);
   }
 }
 

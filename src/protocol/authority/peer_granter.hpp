@@ -27,8 +27,8 @@ class PeerGranter {
                                            bool may_revoke_on_stall, const ClockUncertainty& uncertainty);
   /// See WatchdogPage::set_grant_lead_time().
   void set_grant_lead_time(Duration lead_time);
-  /// See WatchdogPage::set_stall_threshold().
-  void set_stall_threshold(Duration threshold);
+  /// See WatchdogPage::set_stall_threshold() and WatchdogPage::set_heartbeat_time().
+  void start_stall_timer(Timestamp now, Duration threshold);
   /// If the watchdog's grant is running, limits it, and the abstention, to what the watchdog has granted so far.
   void truncate_watchdog_grant(Timestamp now, const ClockUncertainty& uncertainty);
   /// Starts or renews a grant, except in the quarantine. The caller must have abandoned its epoch.

@@ -7,6 +7,8 @@ namespace wabp {
 namespace {
 
 constexpr Duration kPollInterval = 250us;
+/// While the master sends heartbeats. It must be under kMaxPollGap.
+constexpr Duration kProgressPollInterval = 1ms;
 constexpr Duration kStandbyPollInterval = 5ms;
 /// A longer time between two polls shows a stall of the host, which says nothing about the master.
 constexpr Duration kMaxPollGap = 6 * kPollInterval;
@@ -19,7 +21,7 @@ constexpr Duration kExtensionInterval = 1ms;
 }  // namespace
 
 bool Watchdog::poll_master(const ClockReading& clock, bool has_master_ended) {
-  if ((detect_stall(clock.monotonic) || has_master_ended) && page_.is_revocable()) {
+  if ((detect_stall(clock) || has_master_ended) && page_.is_revocable()) {
     revoke_watchdog_lease(clock);
   }
   if (has_unsent_copies() && update_grant(clock.monotonic, has_master_ended)) {
@@ -65,14 +67,30 @@ Duration Watchdog::get_poll_interval() const {
   return page_.is_revocable() || has_unsent_copies() ? kPollInterval : kStandbyPollInterval;
 }
 
-bool Watchdog::detect_stall(Duration monotonic_now) {
-  const Duration poll_gap = monotonic_now - std::exchange(polled_at_, monotonic_now);
+Duration Watchdog::get_max_sleep() const {
+  const Duration progress_interval = std::min(kProgressPollInterval, get_stall_threshold() - stall_duration_);
+  return std::max(get_poll_interval(), has_progressed_ && !has_unsent_copies() ? progress_interval : Duration{});
+}
+
+Duration Watchdog::get_stall_threshold() const {
+  return std::max({area_.authority.grant_margin, area_.authority.failure_timeout, page_.get_stall_threshold()});
+}
+
+bool Watchdog::detect_stall(const ClockReading& clock) {
+  const Duration poll_gap = clock.monotonic - std::exchange(polled_at_, clock.monotonic);
   const std::uint64_t previous_count = std::exchange(heartbeat_count_, page_.get_heartbeat_count());
-  const bool is_stalled = heartbeat_count_ == previous_count && poll_gap <= kMaxPollGap;
-  stall_duration_ = is_stalled ? stall_duration_ + poll_gap : Duration{};
-  return stall_duration_ >=
-             std::max({area_.authority.grant_margin, area_.authority.failure_timeout, page_.get_stall_threshold()}) &&
-         page_.may_revoke_on_stall() && monotonic_now >= next_stall_revocation_at_;
+  has_progressed_ = heartbeat_count_ != previous_count;
+  if (poll_gap > kMaxPollGap) {
+    stall_duration_ = {};
+  } else if (has_progressed_) {
+    // The stall counts from when a poll at kPollInterval would have seen the last heartbeat.
+    const Duration heartbeat_age = std::min(clock.time - page_.get_heartbeat_time(), poll_gap);
+    stall_duration_ = std::max(heartbeat_age, kPollInterval) - kPollInterval;
+  } else {
+    stall_duration_ += poll_gap;
+  }
+  return stall_duration_ >= get_stall_threshold() && page_.may_revoke_on_stall() &&
+         clock.monotonic >= next_stall_revocation_at_;
 }
 
 void Watchdog::send_grant(Timestamp now) {

@@ -15,10 +15,13 @@ class Watchdog {
   /// Called after each get_poll_interval(). Returns false once `has_master_ended` and nothing remains to be sent.
   bool poll_master(const ClockReading& clock, bool has_master_ended);
   Duration get_poll_interval() const;
+  /// Replaces get_poll_interval() for a caller that the end of the master wakes. A stall is revoked no later.
+  Duration get_max_sleep() const;
   bool has_unsent_copies() const { return remaining_copy_count_ > 0; }
 
  private:
-  bool detect_stall(Duration monotonic_now);
+  bool detect_stall(const ClockReading& clock);
+  Duration get_stall_threshold() const;
   void revoke_watchdog_lease(const ClockReading& clock);
   /// Returns whether `grant_` is to be sent now.
   bool update_grant(Duration monotonic_now, bool has_master_ended);
@@ -29,6 +32,8 @@ class Watchdog {
   const TagAuthenticator& authenticator_;
   MessageSender& sender_;
   std::uint64_t heartbeat_count_ = 0;
+  /// The heartbeat count changed before the latest poll.
+  bool has_progressed_ = false;
   Duration stall_duration_{};
   // Monotonic times.
   Duration polled_at_{};

@@ -24,6 +24,8 @@ class WatchdogPage {
   void clear_watchdog_lease() { word_ = 0; }
   /// For the master. It only guides the watchdog's choice, and has no effect on exclusion.
   void send_heartbeat(bool may_revoke_on_stall);
+  /// For the master, before send_heartbeat(). It lets the watchdog date the start of a stall without polling often.
+  void set_heartbeat_time(Timestamp time) { heartbeat_time_.store(time, std::memory_order_relaxed); }
   /// For the master. After a stall, the watchdog grants only `lead_time` ahead. It has no effect on exclusion.
   void set_grant_lead_time(Duration lead_time) { grant_lead_time_.store(lead_time, std::memory_order_relaxed); }
   /// For the master. The watchdog revokes no shorter stall, nor one that the configured grant margin or failure timeout
@@ -41,6 +43,7 @@ class WatchdogPage {
   Duration get_stall_threshold() const { return stall_threshold_.load(std::memory_order_relaxed); }
   bool is_revocable() const { return (word_ & kFlagMask) == kRevocableFlag; }
   std::uint64_t get_heartbeat_count() const { return heartbeat_count_.load(std::memory_order_relaxed); }
+  Timestamp get_heartbeat_time() const { return heartbeat_time_.load(std::memory_order_relaxed); }
   bool may_revoke_on_stall() const { return may_revoke_on_stall_.load(std::memory_order_relaxed); }
 
   /// A time that is read from the page exceeds the written one by at most this.
@@ -68,6 +71,7 @@ class WatchdogPage {
   std::atomic<Duration> stall_threshold_{};
   std::atomic<Epoch> epoch_{};
   std::atomic<std::uint64_t> heartbeat_count_{0};
+  std::atomic<Timestamp> heartbeat_time_{kNever};
   std::atomic<bool> may_revoke_on_stall_{false};
   static_assert(std::atomic<std::uint64_t>::is_always_lock_free);
 };

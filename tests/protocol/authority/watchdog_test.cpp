@@ -91,6 +91,28 @@ TEST_F(WatchdogPolicy, RevokesOnAStallOverTheGrantMarginAtMostOnceASecond) {
   EXPECT_TRUE(poll_for(250us, true));
 }
 
+TEST_F(WatchdogPolicy, SleepsLongerWhileTheMasterRunsAndRevokesAStallNoLater) {
+  for (Duration run_time = 20ms; run_time < 21ms; run_time += 100us) {
+    now += 2s;
+    const Timestamp last_heartbeat_time = now + run_time;
+    last_grant.reset();
+    int poll_count = 0;
+    for (Timestamp heartbeat_time{}; !last_grant && poll_count < 1000; ++poll_count) {
+      now += watchdog.get_max_sleep();
+      if (heartbeat_time < last_heartbeat_time) {
+        heartbeat_time = std::min(now, last_heartbeat_time);
+        page.set_heartbeat_time(heartbeat_time);
+        commit_epoch();
+      }
+      watchdog.poll_master({now, now.time_since_epoch()}, false);
+    }
+    EXPECT_GE(now - last_heartbeat_time, area.authority.grant_margin);
+    EXPECT_LE(now - last_heartbeat_time, area.authority.grant_margin + 500us);
+    EXPECT_LT(poll_count, 35);
+    poll_for(50ms);
+  }
+}
+
 TEST_F(WatchdogPolicy, IgnoresAStallOfTheHostAnExcusedStallAndAStandby) {
   commit_epoch();
   EXPECT_FALSE(poll_for(100ms, false, 10ms));

@@ -109,6 +109,12 @@ TEST_F(ElasticClockTest, EachWaitEndsAtItsDeadlineAfterAHold) {
     std::unique_lock lock(mutex);
     std::condition_variable().wait_for(lock, kTimeout, [] { return false; });
   };
+  waits["mutex"] = [&] {
+    pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER;
+    ::pthread_mutex_lock(&mutex);
+    const timespec deadline = to_timespec(read_monotonic_time() + kTimeout);
+    EXPECT_EQ(::pthread_mutex_clocklock(&mutex, CLOCK_MONOTONIC, &deadline), ETIMEDOUT);
+  };
   waits["semaphore"] = [&] {
     sem_t semaphore{};
     ::sem_init(&semaphore, 0, 0);

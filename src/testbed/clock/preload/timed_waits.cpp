@@ -128,6 +128,15 @@ WABP_INTERPOSED int sem_clockwait(sem_t* semaphore, clockid_t clock, const times
                             [&](const timespec* time) { return WABP_ORIGINAL(sem_clockwait)(semaphore, clock, time); });
 }
 
+WABP_INTERPOSED int pthread_mutex_clocklock(pthread_mutex_t* mutex, clockid_t clock,
+                                            const timespec* deadline) noexcept {
+  const int result = wait_with_deadline(clock, deadline, [&](const timespec* time) {
+    errno = WABP_ORIGINAL(pthread_mutex_clocklock)(mutex, clock, time);
+    return -errno;
+  });
+  return -result;
+}
+
 /// A second wait could miss a notification, so a timeout while the clock is held is returned as a spurious wake-up.
 WABP_INTERPOSED int pthread_cond_clockwait(pthread_cond_t* condition, pthread_mutex_t* mutex, clockid_t clock,
                                            const timespec* deadline) {

@@ -1,4 +1,5 @@
 #include <poll.h>
+#include <pthread.h>
 #include <sys/epoll.h>
 #include <sys/socket.h>
 
@@ -64,6 +65,12 @@ WABP_INTERPOSED int epoll_pwait2(int descriptor, epoll_event* events, int capaci
                                  const sigset_t* signal_mask) {
   timespec storage{};
   return WABP_ORIGINAL(epoll_pwait2)(descriptor, events, capacity, scale_timeout(timeout, storage), signal_mask);
+}
+
+WABP_INTERPOSED int pthread_mutex_clocklock(pthread_mutex_t* mutex, clockid_t clock,
+                                            const timespec* deadline) noexcept {
+  const timespec true_deadline = to_timespec(from_timespec(*deadline) - get_clock_offset(clock));
+  return WABP_ORIGINAL(pthread_mutex_clocklock)(mutex, clock, &true_deadline);
 }
 
 }  // namespace wabp
