@@ -23,7 +23,9 @@ class RecordHistory {
 
   void discard_records() { ticks_.fill(Tick::min()); }
 
-  void prefetch_slot(Tick tick) const { prefetch_items(std::span(records_).subspan(get_slot(tick) * terminal_count_, terminal_count_)); }
+  void prefetch_slot(Tick tick) const {
+    prefetch_items(std::span(records_).subspan(get_slot(tick) * terminal_count_, terminal_count_));
+  }
 
   void store_records(Tick tick, std::span<const TerminalRecord> records) {
     ticks_[get_slot(tick)] = tick;
