@@ -28,7 +28,7 @@ SCHEMAS = {
     "ForwardedEvidence": "tick:tick blocks:*Block",
     "FarEndRecord": "_:tick _:record",
     "RelayRequest": "_:+B",
-    "MasterHeartbeat": "_:20s _:?q _:Q _:+I _:?q _:*I",
+    "MasterHeartbeat": "_:20s _:?q _:Q _:+I _:?q _:*I _:*Window",
     "SubstationHeartbeat": "_:32s _:?q _:*B _:?H _:*16s _:?12s _:?DryRunResult _:?16s _:I _:16s",
     "DryRunResult": "_:18s _:*6s",
     "DatedBlock": "_:tick _:Block",
@@ -92,6 +92,8 @@ SCHEMAS = {
     "CatalogEntry": "_:12s _:+B",
     "CatalogUseEntry": "_:18s",
     "TraceEntry": "_:21s _:*21s",
+    "RecordingEntry": "_:20s _:*30s",
+    "SwitchingEntry": "_:13s",
     "RejectedOrderEntry": "_:14s _:OrderEntry _:9s",
 }
 MESSAGE_TYPES = dict(enumerate(["Frame", "Command", "StagedDecision", "Acknowledgement", "ForwardedEvidence",
@@ -110,7 +112,8 @@ AUTHORITY_FILTER = "udp[8] = 0xb7 and (udp[30] = 2 or udp[30] = 3 or udp[30] = 3
 FIRST_REPLICATION_TYPE = 64
 ENTRY_TYPES = dict(enumerate(["DecisionEntry", "OutcomeEntry", "RefusalEntry", "CommandEntry", "EpochEntry",
                               "OrderEntry", "TripTestEntry", "TraceEntry", "RejectedOrderEntry"], 1))
-ENTRY_TYPES.update({12: "CoverageEntry", 16: "CatalogEntry", 17: "CatalogUseEntry"})
+ENTRY_TYPES.update({12: "CoverageEntry", 16: "CatalogEntry", 17: "CatalogUseEntry", 20: "RecordingEntry",
+                    21: "SwitchingEntry"})
 TERMINAL_ID_SIZE = 4
 HAS_CORES_BIT = 0x80
 HAS_RISING_CURRENT_BIT = 0x40
@@ -289,6 +292,6 @@ def decode_entries(data: bytes) -> dict[bytes, Any]:
     while decoder.has_data():
         start = decoder.offset
         entry = decoder.read_value(ENTRY_TYPES[decoder.read_value("B")])
-        if entry.schema != "TraceEntry":
+        if entry.schema not in ("TraceEntry", "RecordingEntry", "SwitchingEntry"):
             entries[data[start:decoder.offset]] = entry
     return entries

@@ -124,6 +124,7 @@ void serve_substation(const DaemonOptions& options) {
   const SubstationConfig measured_config = apply_phase_rotation(config);
   Substation substation(measured_config, keys, transport, *log, source, *equipment.breaker_driver,
                         SystemClock().read_clock());
+  substation.get_recorder().set_acb_rotation(has_acb_rotation(config.equipment));
 
   const auto listener = std::make_shared<ReplacementListener>(config.runtime.listen_address);
   auto pollables = equipment.pollables;
@@ -170,6 +171,7 @@ void serve_substation(const DaemonOptions& options) {
   do {
     run_node(substation, transport, pollables, config.runtime, /*prefers_busy_polling=*/false, callbacks);
   } while (std::exchange(is_replaced, false) && !transfer_node());
+  substation.get_recorder().flush_entries();
 }
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include "common/core/coverage.hpp"
 #include "common/core/decision.hpp"
 #include "common/core/operator_order.hpp"
+#include "common/core/recording.hpp"
 #include "common/core/refusal.hpp"
 
 namespace wabp {
@@ -217,8 +218,8 @@ struct CatalogUseEntry {
   bool operator==(const CatalogUseEntry&) const = default;
 };
 
-using LogEntry =
-    std::variant<DecisionEntry, OutcomeEntry, RefusalEntry, CommandEntry, EpochEntry, OrderEntry, TripTestEntry,
-                 TraceEntry, RejectedOrderEntry, CoverageEntry, CatalogEntry, CatalogUseEntry>;
+using LogEntry = std::variant<DecisionEntry, OutcomeEntry, RefusalEntry, CommandEntry, EpochEntry, OrderEntry,
+                              TripTestEntry, TraceEntry, RejectedOrderEntry, CoverageEntry, CatalogEntry,
+                              CatalogUseEntry, RecordingEntry, SwitchingEntry>;
 
 }  // namespace wabp

@@ -111,6 +111,7 @@ struct RelayRequest {
 using ZoneHashList = StaticVector<std::uint32_t, 256>;
 
 using OpenEndList = StaticVector<TerminalId, 8>;
+using RecordingRequestList = StaticVector<Window, 2>;
 
 /// Periodic, from each master to each substation.
 struct MasterHeartbeat {
@@ -133,6 +134,8 @@ struct MasterHeartbeat {
   std::optional<Duration> epoch_lead;
   /// The receiver's ends of lines that are energized only from elsewhere. They cannot tell when their records decide.
   OpenEndList open_ends;
+  /// The latest windows that the sender refused, or whose command was not accepted. Each is sent once.
+  RecordingRequestList recording_requests;
 };
 
 struct DatedBlock {

@@ -156,8 +156,13 @@ void SubstationLinks::end_frame_runs() {
 
 void SubstationLinks::on_sole_report(const ZoneConfig& zone, const Window& window) {
   for (const ZoneTerminal& member : zone.terminals) {
-    Tick& until = links_[indices_.at(member.substation)].sole_report_until;
-    until = std::max(until, to_tick(get_window_close_time(window, zone.settings, timing_)));
+    Link& link = links_[indices_.at(member.substation)];
+    link.sole_report_until =
+        std::max(link.sole_report_until, to_tick(get_window_close_time(window, zone.settings, timing_)));
+    if (RecordingRequestList& requests = link.recording_requests;
+        requests.size() < requests.capacity() && std::ranges::count(as_span(requests), window) == 0) {
+      requests.push_back(window);
+    }
   }
 }
 
@@ -168,7 +173,8 @@ void SubstationLinks::expedite_heartbeats() {
 
 std::size_t SubstationLinks::fill_next_heartbeat(MasterHeartbeat& heartbeat, bool is_report_durable, Timestamp now) {
   const std::size_t index = std::exchange(next_index_, (next_index_ + 1) % links_.size());
-  const Link& link = links_[index];
+  Link& link = links_[index];
+  heartbeat.recording_requests = std::exchange(link.recording_requests, {});
   const bool is_reachable = now - link.last_tick < kReachabilityTimeout;
   // A substation must not wait for the report of a master that its frames do not reach.
   heartbeat.reported_from = is_reachable ? link.first_tick : to_tick(now);

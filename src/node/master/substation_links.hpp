@@ -97,6 +97,8 @@ class SubstationLinks {
     Duration frame_age{};
     /// The end of the latest window of on_sole_report().
     Tick sole_report_until;
+    /// For the next heartbeat.
+    RecordingRequestList recording_requests;
     /// The latest unbroken interval in which the heartbeats show that the substation wrote no refusal.
     Timestamp no_refusal_from;
     Timestamp no_refusal_until;

@@ -32,6 +32,9 @@ void AreaMember::on_master_message(const Envelope& envelope, const MasterHeartbe
     authority_.on_epoch_lead(*heartbeat.epoch_lead, now);
   }
   dry_run_executor_.on_heartbeat(envelope.sender, heartbeat);
+  for (const Window& window : heartbeat.recording_requests) {
+    station_.recorder.request_recording(window);
+  }
 }
 
 void AreaMember::on_master_message(const Envelope& envelope, const OrderSync& message, Timestamp now) {

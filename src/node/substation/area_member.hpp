@@ -46,6 +46,7 @@ class AreaMember {
   void on_clock_fault(Timestamp now);
   /// Drops the current epoch, the queued frames and the staged decisions.
   void on_backward_step();
+  bool is_streaming(Tick tick) const { return frame_sender_.is_streaming(tick); }
   void send_heartbeats(AlarmSet alarms, Timestamp now);
 
   Timestamp get_next_deadline() const { return authority_.get_next_deadline(); }

@@ -294,6 +294,7 @@ void CommandExecutor::report_command(const CommandEntry& entry) {
   station_.log.append_entry(entry);
   ++verdict_counts_[to_underlying(entry.verdict)];
   send_acknowledgement(entry.master, entry.decision.window, entry.verdict, entry.time);
+  station_.recorder.request_recording(entry.decision.window);
   if (entry.verdict == Verdict::executed) {
     send_acknowledgement(get_peer_master(area_, entry.master), entry.decision.window, entry.verdict, entry.time);
   } else if (entry.verdict == Verdict::config_mismatch) {

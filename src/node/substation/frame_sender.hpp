@@ -18,6 +18,7 @@ class FrameSender {
   void queue_heartbeats(const std::array<SubstationHeartbeat, 2>& heartbeats, Timestamp now);
   void discard_frames();
   void extend_streaming(Tick until) { stream_until_ = std::max(stream_until_, until); }
+  bool is_streaming(Tick tick) const { return tick < stream_until_ || station_.monitor.is_picked_up(); }
   void set_open_ends(std::size_t master_index, const OpenEndList& open_ends) { open_ends_[master_index] = open_ends; }
 
   /// Returns the first tick after `tick` at which a datagram may be due.
@@ -42,7 +43,6 @@ class FrameSender {
     Priority priority = Priority::periodic;
   };
 
-  bool is_streaming(Tick tick) const { return tick < stream_until_ || station_.monitor.is_picked_up(); }
   bool is_open_end(TerminalId terminal) const;
   /// Queues the records from `first_tick` to `last_tick`.
   void queue_records(Tick first_tick, Tick last_tick);

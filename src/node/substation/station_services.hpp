@@ -4,6 +4,7 @@
 #include "common/wire/authenticator.hpp"
 #include "common/wire/endpoint.hpp"
 #include "node/substation/core_reporter.hpp"
+#include "node/substation/disturbance_recorder.hpp"
 #include "node/substation/persistence_interlock.hpp"
 #include "node/substation/record_history.hpp"
 #include "node/substation/urgency_detector.hpp"
@@ -27,6 +28,7 @@ struct StationServices {
   FarEndExchange far_ends;
   CoreReporter core_reporter;
   RecordHistory history;
+  DisturbanceRecorder recorder{config, log};
   UrgencyDetector urgency_detector{config};
   /// In the order of SubstationConfig::areas.
   std::vector<const OrderReplica*> order_replicas;

@@ -151,6 +151,10 @@ void Substation::on_timer(const ClockReading& clock, Timestamp drained_until) {
     }
     log_epoch();
   }
+  station_.recorder.on_timer(
+      clock.monotonic,
+      std::ranges::any_of(members_, [&](const auto& member) { return member->is_streaming(last_read_tick_); }),
+      station_.monitor.is_picked_up());
   station_.log.on_timer(now_, station_.endpoint);
   while (const auto* entry = std::get_if<OrderEntry>(station_.log.read_replayed_entry())) {
     for (const auto& member : members_) {
@@ -209,6 +213,7 @@ void Substation::process_measurement(const Measurement& measurement) {
   }
   station_.far_ends.send_due_records(station_.monitor.get_completed(measurement), station_.history, station_.endpoint,
                                      now_);
+  station_.recorder.add_tick(station_.monitor.get_completed(measurement), records);
 }
 
 Timestamp Substation::get_next_deadline() const {

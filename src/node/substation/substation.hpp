@@ -26,6 +26,8 @@ class Substation final : public Node {
   /// Returns the alarms of the latest heartbeats.
   AlarmSet get_reported_alarms() const { return reported_alarms_; }
 
+  DisturbanceRecorder& get_recorder() { return station_.recorder; }
+
   /// False while a window may be open or a breaker-failure timer may run; a snapshot holds neither.
   bool is_replaceable() const;
   /// `measurements` are the latest that the substation has read. Call it last: it closes the logged coverage.

@@ -18,6 +18,9 @@ class AreaCatalog {
   /// Returns nullptr for an unknown zone.
   const ZoneConfig* find_zone(ZoneId zone) const;
   bool has_terminal(TerminalId terminal) const { return terminal_substations_.contains(terminal); }
+  std::optional<NodeId> find_substation(TerminalId terminal) const {
+    return has_terminal(terminal) ? std::optional(terminal_substations_.at(terminal)) : std::nullopt;
+  }
   std::string get_node_name(NodeId node) const;
   /// Returns "<substation>/<terminal id>".
   std::string get_terminal_name(TerminalId terminal) const;

@@ -2,6 +2,7 @@
 
 #include <arpa/inet.h>
 
+#include "operations/history/entry_range.hpp"
 #include "operations/history/text_formats.hpp"
 #include "protocol/orders/target_location.hpp"
 
@@ -38,15 +39,7 @@ const AreaCatalog& find_order_catalog(const MergedHistory& history, const Histor
 
 template <class Entry>
 std::vector<Entry> read_entries(const HistorySource& source, Tick first, Tick last) {
-  FaultHistory history;
-  for (std::optional<Tick> next_tick = first; next_tick;) {
-    LogPage page = source.read_page({.first = *next_tick, .last = last, .includes_local_entries = true});
-    for (PageEntry& entry : page.entries) {
-      history.entries.insert(std::move(entry.bytes));
-    }
-    next_tick = page.next_tick;
-  }
-  return history.get_entries<Entry>();
+  return read_entry_range(source, first, last).get_entries<Entry>();
 }
 
 template <class Entry>

@@ -60,19 +60,13 @@ const FaultHistory* find_overriding_decision(const FaultHistory& refused, const 
   return nearest;
 }
 
-/// Only some queries read such a window, so it must not affect the other rows.
-bool has_only_traces(const FaultHistory& window) {
-  return std::ranges::all_of(window.entries,
-                             [](const ByteVector& bytes) { return bytes.front() == TraceEntry::kTypeCode; });
-}
-
 /// `zone_windows` is in ascending order.
 void group_zone_windows(const WindowList& zone_windows, RowMembers& rows) {
   const FaultHistory* row = nullptr;
   const FaultHistory* previous_refusal = nullptr;
   Tick series_start;
   for (const FaultHistory* current : zone_windows) {
-    if (current->decision_copy_count > 0 || has_only_traces(*current)) {
+    if (current->decision_copy_count > 0 || current->has_only_traces()) {
       rows[current].push_back(current);
     } else if (const FaultHistory* decision = find_overriding_decision(*current, zone_windows)) {
       rows[decision].push_back(current);

@@ -26,6 +26,11 @@ struct FaultHistory {
     is_saved |= source.is_saved;
   }
 
+  /// Only some queries read such a window, so it must not affect the other rows.
+  bool has_only_traces() const {
+    return std::ranges::all_of(entries, [](const ByteVector& bytes) { return bytes.front() == TraceEntry::kTypeCode; });
+  }
+
   /// Returns the entries of type `Entry`.
   template <class Entry>
   std::vector<Entry> get_entries() const {

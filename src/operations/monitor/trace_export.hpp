@@ -1,12 +1,12 @@
 #pragma once
 
-#include "operations/history/merged_history.hpp"
+#include "operations/monitor/area_event.hpp"
 #include "platform/adapters/comtrade/comtrade_record.hpp"
 
 namespace wabp {
 
-/// Returns the frames that either master recorded around the fault. Each terminal has the magnitude and angle of its
-/// phase currents as analog channels, and its direction and flags as status channels. Throws InputError without frames.
-ComtradeRecord make_trace_record(const FaultHistory& fault, double frequency_hz);
+/// Returns the substations' recordings of the fault's zone and, for a terminal without one, the masters' frames in per
+/// unit. The frequency is 0 if there is no recording. Throws InputError if there are no frames either.
+ComtradeRecord make_trace_record(const AreaEvent& event);
 
 }  // namespace wabp

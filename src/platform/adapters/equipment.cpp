@@ -89,10 +89,14 @@ Equipment open_equipment(const SubstationDaemonConfig& config) {
   return equipment;
 }
 
-SubstationConfig apply_phase_rotation(const SubstationDaemonConfig& config) {
+bool has_acb_rotation(const EquipmentConfig& equipment) {
   const auto is_acb = [](const auto& source) { return source && source->phase_rotation == PhaseRotation::acb; };
+  return is_acb(equipment.sampled_values) || is_acb(equipment.comtrade);
+}
+
+SubstationConfig apply_phase_rotation(const SubstationDaemonConfig& config) {
   SubstationConfig substation = config.substation;
-  if (is_acb(config.equipment.sampled_values) || is_acb(config.equipment.comtrade)) {
+  if (has_acb_rotation(config.equipment)) {
     for (TerminalConfig& terminal : substation.terminals) {
       terminal.phase_shift_degrees -= 2 * 30.0 * terminal.clock_number.value_or(0);
     }

@@ -22,6 +22,8 @@ struct Equipment {
 /// Throws InputError if the equipment configuration does not fit the substation.
 Equipment open_equipment(const SubstationDaemonConfig& config);
 
+bool has_acb_rotation(const EquipmentConfig& equipment);
+
 /// Returns `config.substation` with the phase shifts that its equipment measures.
 SubstationConfig apply_phase_rotation(const SubstationDaemonConfig& config);
 

@@ -1,5 +1,6 @@
 #include "protocol/replication/log_role.hpp"
 
+#include <boost/container/flat_set.hpp>
 #include <set>
 
 #include "protocol/replication/log_record.hpp"
@@ -13,18 +14,30 @@ constexpr std::size_t kMebibyte = 1024 * kKibibyte;
 constexpr TransferLimits kMasterLimits{.batch_size = 4 * kMebibyte, .max_retry_interval = 100ms};
 constexpr TransferLimits kSubstationLimits{.batch_size = 16 * kKibibyte, .max_retry_interval = 400ms};
 
-/// Selects the refusals, coverage, epochs, orders, rejections and commands, except duplicates, that concern `area`.
-/// The area of a removed zone is unknown, so its refusals go to every area: no copy may hold the coverage without them.
+/// Selects the refusals, coverage, epochs, orders, rejections, recordings and commands, except duplicates, that concern
+/// `area`. The area of a removed zone is unknown, so its refusals go to every area: no copy may hold the coverage
+/// without them.
 std::function<bool(const LogEntry&)> make_breaker_log_filter(const SubstationConfig& config,
                                                              const AreaConfig& area_config) {
   const AreaId area = area_config.id;
   std::set<ZoneId> foreign_zones;
+  boost::container::flat_set<TerminalId> terminals;
   for (const ZoneConfig& zone : config.zones) {
     if (zone.area != area) {
       foreign_zones.insert(zone.id);
+      continue;
+    }
+    for (const auto* members : {&zone.terminals, &zone.breakers}) {
+      std::ranges::transform(*members, std::inserter(terminals, terminals.end()), &ZoneTerminal::terminal);
     }
   }
-  return [area, masters = area_config.masters, foreign_zones](const LogEntry& entry) {
+  return [area, masters = area_config.masters, foreign_zones, terminals](const LogEntry& entry) {
+    if (const auto* recording = std::get_if<RecordingEntry>(&entry)) {
+      return terminals.contains(recording->terminal);
+    }
+    if (const auto* switching = std::get_if<SwitchingEntry>(&entry)) {
+      return terminals.contains(switching->terminal);
+    }
     if (const auto* command = std::get_if<CommandEntry>(&entry)) {
       return command->area == area && command->verdict != Verdict::duplicate;
     }

@@ -26,8 +26,8 @@ void QueuedLogService::append_entry(const LogEntry& entry) {
   if (event_feed_ != nullptr) {
     event_feed_->add_own_entry(entry);
   }
-  // Traces are diagnostic data, so half of the queue is reserved for the others.
-  if (std::holds_alternative<TraceEntry>(entry) && channel_.appended_entries.is_half_full()) {
+  // Local entries are diagnostic data, so half of the queue is reserved for the others.
+  if (!is_replicated(entry) && channel_.appended_entries.is_half_full()) {
     return;
   }
   if (!channel_.appended_entries.push_encoded(entry)) {

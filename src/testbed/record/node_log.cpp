@@ -10,7 +10,7 @@
 namespace wabp {
 namespace {
 
-/// Marks the one sample whose mantissas hold a hash. A measured sample has an offset under kMaxTraceSamples.
+/// Marks the one sample whose mantissas hold a hash. A first measured sample has an offset under kMaxTraceSamples.
 constexpr std::uint8_t kHashSampleOffset = 255;
 
 void append_encoding(const LogEntry& entry, std::vector<std::uint8_t>& bytes) {
@@ -22,19 +22,26 @@ void append_encoding(const LogEntry& entry, std::vector<std::uint8_t>& bytes) {
 }  // namespace
 
 void NodeLog::append_entry(const LogEntry& entry) {
-  const auto* trace = std::get_if<TraceEntry>(&entry);
-  if (trace == nullptr) {
+  const auto store_hash = [&](std::array<std::int16_t, 6>& mantissas) {
+    const std::uint64_t hash = compute_log_hash(encode_entry(entry));
+    std::memcpy(mantissas.data(), &hash, sizeof hash);
+  };
+  if (const auto* trace = std::get_if<TraceEntry>(&entry)) {
+    TraceSample sample{.offset_ms = kHashSampleOffset};
+    store_hash(sample.currents.mantissas);
+    append_encoding(TraceEntry{trace->window, trace->terminal, trace->first_tick, {sample}}, encoded_entries);
+  } else if (const auto* recording = std::get_if<RecordingEntry>(&entry)) {
+    RecordedPoint point{.offset_ms = kHashSampleOffset};
+    store_hash(point.sample.currents.mantissas);
+    append_encoding(RecordingEntry{.terminal = recording->terminal, .time = recording->time, .points = {point}},
+                    encoded_entries);
+  } else {
     append_encoding(entry, encoded_entries);
-    return;
   }
-  const std::uint64_t hash = compute_log_hash(encode_entry(entry));
-  TraceSample sample{.offset_ms = kHashSampleOffset};
-  std::memcpy(sample.currents.mantissas.data(), &hash, sizeof hash);
-  append_encoding(TraceEntry{trace->window, trace->terminal, trace->first_tick, {sample}}, encoded_entries);
 }
 
 void NodeLog::append_encoded_entry(ByteSpan bytes) {
-  if (!bytes.empty() && bytes.front() == TraceEntry::kTypeCode) {
+  if (!bytes.empty() && (bytes.front() == TraceEntry::kTypeCode || bytes.front() == RecordingEntry::kTypeCode)) {
     if (LogEntry entry; decode_entry(bytes, entry)) {
       append_entry(entry);
       return;
@@ -44,13 +51,22 @@ void NodeLog::append_encoded_entry(ByteSpan bytes) {
 }
 
 std::uint64_t compute_original_hash(const LogEntry& entry, ByteSpan bytes) {
-  const auto* trace = std::get_if<TraceEntry>(&entry);
-  if (trace == nullptr || trace->samples.empty() || trace->samples.front().offset_ms != kHashSampleOffset) {
-    return compute_log_hash(bytes);
+  const auto load_hash = [](const std::array<std::int16_t, 6>& mantissas) {
+    std::uint64_t hash = 0;
+    std::memcpy(&hash, mantissas.data(), sizeof hash);
+    return hash;
+  };
+  const auto has_hash = [](const auto& items) {
+    return !items.empty() && items.front().offset_ms == kHashSampleOffset;
+  };
+  if (const auto* trace = std::get_if<TraceEntry>(&entry); trace != nullptr && has_hash(trace->samples)) {
+    return load_hash(trace->samples.front().currents.mantissas);
   }
-  std::uint64_t hash = 0;
-  std::memcpy(&hash, trace->samples.front().currents.mantissas.data(), sizeof hash);
-  return hash;
+  if (const auto* recording = std::get_if<RecordingEntry>(&entry);
+      recording != nullptr && has_hash(recording->points)) {
+    return load_hash(recording->points.front().sample.currents.mantissas);
+  }
+  return compute_log_hash(bytes);
 }
 
 void NodeLog::for_each_entry(const std::function<void(const LogEntry&, ByteSpan)>& visitor) const {

@@ -15,7 +15,8 @@ struct NodeLog {
   bool is_corrupt = false;
   std::vector<std::uint8_t> encoded_entries;
 
-  /// Replaces the samples of a TraceEntry, which the checker does not read, by the hash of the original entry.
+  /// Replaces the samples of a TraceEntry or RecordingEntry, which the checker does not read, by the hash of the
+  /// original entry.
   void append_entry(const LogEntry& entry);
   /// As append_entry(). Keeps a malformed entry unchanged.
   void append_encoded_entry(ByteSpan bytes);

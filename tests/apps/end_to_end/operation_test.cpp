@@ -47,8 +47,11 @@ TEST_F(Operation, OrdersTakeEffectOnARunningAreaAndAreAudited) {
   EXPECT_EQ(rejection["client"], "127.0.0.1");
 
   EXPECT_THAT(query_run({"explain", trip["id"]})["rule"].dump(), HasSubstr(R"("operates":true)"));
-  run_program({"wabp", "explain", trip["id"], get_path("run"), "--comtrade", get_path("trip")});
-  EXPECT_THAT(directory.read_file("trip.cfg"), HasSubstr("IA magnitude"));
+  run_program({"wabp", "explain", trip["id"], get_path("run"), "--report", get_path("trip")});
+  EXPECT_THAT(directory.read_file("trip.cfg"), HasSubstr("IA magnitude,,,A,"));
+  EXPECT_THAT(directory.read_file("trip.csv"), HasSubstr("breaker_opened"));
+  run_program({"wabp", "explain", trip["id"], get_path("run"), "--comtrade", get_path("record")});
+  EXPECT_THAT(directory.read_file("record.cfg"), HasSubstr("VC,,,kV,"));
 
   const auto expect_line = [&](const std::string& node, const std::string& expected) {
     const std::string file = "run/nodes/" + node + "/output.log";

@@ -207,7 +207,8 @@ TEST_F(History, TraceExportJoinsBothMastersAndMarksMissingFrames) {
              {.entries = {TraceEntry{window, TerminalId{2}, Tick{22ms}, {sample}}}});
   const MasterClients clients = make_clients();
   MergedHistory history(get_history_sources(clients), window);
-  const ComtradeRecord record = make_trace_record(find_fault(history, window).value(), 50);
+  const ComtradeRecord record =
+      make_trace_record(read_area_event(get_history_sources(clients), find_fault(history, window).value()));
   EXPECT_THAT(record.sample_offsets, testing::ElementsAre(0ms, 3ms));
   EXPECT_EQ(record.analog_channels.at(0).name, "alder/1 IA magnitude");
   EXPECT_THAT(record.analog_channels.at(0).values, testing::ElementsAre(2.0, testing::IsNan()));

@@ -1,0 +1,206 @@
+#include "node/substation/disturbance_recorder.hpp"
+
+#include "common/core/terminal_ratings.hpp"
+#include "node/substation/recording_compressor.hpp"
+#include "protection/measurement/record_encoding.hpp"
+#include "protocol/replication/log_record.hpp"
+
+namespace wabp {
+namespace {
+
+/// A recording is captured once its first sample is this old, which leaves a tick for each terminal of a bus.
+constexpr auto kMaxSampleAge = kMaxRecordingLength - std::chrono::milliseconds(kMaxZoneTerminals);
+constexpr std::size_t kHeldBytesPerTerminal = 3072;
+constexpr std::uint16_t kMaxHeldEntrySize = 3000;
+/// Together these keep the transfer under 1 Mbit/s.
+constexpr std::size_t kReleaseSize = 2048;
+constexpr Duration kReleaseInterval = 50ms;
+
+RecordedPhasors encode_phasors(ThreePhase phasors, bool is_valid, bool is_acb) {
+  if (is_acb) {
+    std::swap(phasors[1], phasors[2]);
+  }
+  const Phasor sum = phasors[0] + phasors[1] + phasors[2];
+  if (!is_valid || !std::isfinite(sum.real() + sum.imag())) {
+    return {};
+  }
+  const PhaseCurrents encoded = encode_currents<std::int16_t>(phasors, {});
+  return {encoded.exponent, encoded.mantissas};
+}
+
+Tick round_to_sample(Tick tick) { return tick - tick.time_since_epoch() % kRecordingInterval; }
+
+}  // namespace
+
+DisturbanceRecorder::DisturbanceRecorder(const SubstationConfig& config, LogService& log)
+    : config_(config),
+      log_(log),
+      samples_(kSlotCount * config.terminals.size()),
+      held_entries_(kHeldBytesPerTerminal * (config.terminals.size() + 2), kMaxHeldEntrySize) {
+  for (const TerminalConfig& terminal : config.terminals) {
+    const auto bus = std::ranges::find(config.buses, terminal.bus, &BusConfig::id);
+    terminals_.push_back({.bus_index = static_cast<std::size_t>(bus - config.buses.begin()),
+                          .current_tolerance_pu = derive_thresholds_pu(terminal, bus->base_kv).noise});
+  }
+}
+
+void DisturbanceRecorder::add_tick(const Measurement& measurement, std::span<const TerminalRecord> records) {
+  if (measurement.tick <= last_tick_ || measurement.tick - last_tick_ > kMaxRecordingLength) {
+    // Time has jumped, so no later sample continues the earlier ones.
+    flush_entries();
+    for (Terminal& terminal : terminals_) {
+      terminal = {.bus_index = terminal.bus_index, .current_tolerance_pu = terminal.current_tolerance_pu};
+    }
+    slot_ticks_ = {};
+    last_sample_tick_ = {};
+  }
+  last_tick_ = measurement.tick;
+  ++capture_budget_;
+  if (measurement.is_extrapolated) {
+    return;
+  }
+  for (std::size_t index = 0; index < terminals_.size(); ++index) {
+    if (const TerminalMeasurement& reading = measurement.terminals[index];
+        reading.has_position && reading.is_breaker_closed != terminals_[index].is_closed) {
+      update_position(index, reading.is_breaker_closed);
+    }
+  }
+  if (last_tick_ != round_to_sample(last_tick_)) {
+    return;
+  }
+  const std::size_t slot = get_slot(last_tick_);
+  last_sample_tick_ = slot_ticks_[slot] = last_tick_;
+  for (std::size_t index = 0; index < terminals_.size(); ++index) {
+    Terminal& terminal = terminals_[index];
+    const TerminalMeasurement& reading = measurement.terminals[index];
+    const CoreMeasurement& core = reading.is_valid || !reading.second_core ? reading : *reading.second_core;
+    const BusMeasurement& bus = measurement.get_terminal_bus(index, terminal.bus_index);
+    samples_[slot * terminals_.size() + index] = {
+        encode_phasors(core.current, core.is_valid && reading.is_metered, is_acb_),
+        encode_phasors(bus.voltage, bus.is_valid, is_acb_), records[index].direction, records[index].flags};
+    if (records[index].is_picked_up()) {
+      terminal.last_pickup = last_tick_;
+    }
+  }
+}
+
+void DisturbanceRecorder::update_position(std::size_t terminal_index, bool is_closed) {
+  Terminal& terminal = terminals_[terminal_index];
+  if (last_tick_ - terminal.chatter_interval_start >= kChatterInterval) {
+    terminal.chatter_interval_start = last_tick_;
+    terminal.switching_count = 0;
+  }
+  if (!std::exchange(terminal.is_closed, is_closed).has_value() || ++terminal.switching_count > kMaxSwitchingCount) {
+    return;
+  }
+  if (const TerminalConfig& config = config_.terminals[terminal_index]; !config.opposite_of) {
+    hold_entry(SwitchingEntry{config.id, last_tick_, is_closed});
+  }
+  // No command or request arrives while no master is reachable. A pickup ends long before a lasting fault does.
+  if (!is_closed && last_tick_ - terminal.last_pickup <= kMaxSampleAge) {
+    const bool is_recording = terminal.from < terminal.until;
+    request_range(terminal, is_recording ? terminal.from : last_tick_ - kMaxSampleAge,
+                  last_tick_ + (is_recording ? kRecordingLeadTime : kRecordingLagTime));
+    has_request_ = true;
+  }
+}
+
+void DisturbanceRecorder::request_recording(const Window& window) {
+  const auto zone = std::ranges::find(config_.zones, window.zone, &ZoneConfig::id);
+  if (zone == config_.zones.end() || std::chrono::abs(window.start - last_tick_) > kMaxRecordingLength) {
+    return;
+  }
+  for (const auto* members : {&zone->terminals, &zone->breakers}) {
+    for (const ZoneTerminal& member : *members) {
+      if (const std::size_t index = find_terminal_index(config_, member.terminal); index < terminals_.size()) {
+        request_range(terminals_[index], get_recording_start(window), window.start + kRecordingLagTime);
+        has_request_ = true;
+      }
+    }
+  }
+}
+
+void DisturbanceRecorder::request_range(Terminal& terminal, Tick from, Tick until) const {
+  from = round_to_sample(std::max(from, last_tick_ - kMaxSampleAge));
+  // Entries may overlap. That is rare, because a request comes long before the end of its time.
+  terminal.from = terminal.from < terminal.until ? std::min(terminal.from, from) : from;
+  terminal.until = std::max(terminal.until, round_to_sample(until + kRecordingInterval - 1ms));
+}
+
+void DisturbanceRecorder::capture_samples(std::size_t terminal_index) {
+  Terminal& terminal = terminals_[terminal_index];
+  const Tick from = std::max(terminal.from, last_sample_tick_ - kMaxRecordingLength + kRecordingInterval);
+  const Tick until = std::min(terminal.until, last_sample_tick_);
+  LogEntry entry =
+      RecordingEntry{config_.terminals[terminal_index].id, from,
+                     static_cast<std::uint32_t>(std::lround(1000 * config_.buses[terminal.bus_index].base_kv)),
+                     static_cast<std::uint32_t>(std::lround(1000 * config_.frequency_hz))};
+  RecordingCompressor compressor(std::get<RecordingEntry>(entry), terminal.current_tolerance_pu);
+  Tick tick = from;
+  for (; tick <= until; tick += kRecordingInterval) {
+    const std::size_t slot = get_slot(tick);
+    if (!compressor.add_point(
+            {static_cast<std::uint16_t>((tick - from).count()),
+             slot_ticks_[slot] == tick ? samples_[slot * terminals_.size() + terminal_index] : RecordedSample{}})) {
+      break;
+    }
+  }
+  // The next entry begins with this one's last point. Without two samples, the source is silent or time has jumped.
+  const bool has_interval = tick > from + kRecordingInterval;
+  terminal.from = has_interval ? tick - kRecordingInterval : terminal.until;
+  if (has_interval) {
+    hold_entry(entry);
+  }
+}
+
+void DisturbanceRecorder::hold_entry(const LogEntry& entry) {
+  while (!held_entries_.push_encoded(entry) && !held_entries_.is_empty()) {
+    release_entries(1);
+  }
+}
+
+void DisturbanceRecorder::release_entries(std::size_t max_size) {
+  LogEntry entry;
+  for (std::size_t size = 0; size < max_size && !held_entries_.is_empty();) {
+    const ByteSpan bytes = *held_entries_.pop_item();
+    size += bytes.size();
+    decode_entry(bytes, entry);
+    log_.append_entry(entry);
+  }
+}
+
+void DisturbanceRecorder::on_timer(Duration monotonic_time, bool is_streaming, bool is_picked_up) {
+  int budget = std::exchange(capture_budget_, 0);
+  if (budget > 0 && std::exchange(has_request_, false)) {
+    for (std::size_t index = 0; index < terminals_.size(); ++index) {
+      const Terminal& terminal = terminals_[index];
+      const bool is_due = last_tick_ >= std::min(terminal.until, terminal.from + kMaxSampleAge);
+      if (terminal.from < terminal.until && is_due && budget-- > 0) {
+        capture_samples(index);
+      }
+      has_request_ |= terminal.from < terminal.until;
+    }
+  }
+  if (held_entries_.is_empty()) {
+    held_since_.reset();
+    return;
+  }
+  held_since_ = held_since_.value_or(monotonic_time);
+  // A storm that does not end must not hold the entries forever. A substation sends least between its own pickups.
+  const Duration hold_time = is_picked_up ? kMaxRecordingHoldTime : kMaxRecordingHoldTime * 2 / 3;
+  if (monotonic_time >= next_release_time_ && (!is_streaming || monotonic_time - *held_since_ >= hold_time)) {
+    next_release_time_ = monotonic_time + kReleaseInterval;
+    release_entries(kReleaseSize);
+  }
+}
+
+void DisturbanceRecorder::flush_entries() {
+  for (std::size_t index = 0; index < terminals_.size(); ++index) {
+    while (terminals_[index].from < terminals_[index].until) {
+      capture_samples(index);
+    }
+  }
+  release_entries(SIZE_MAX);
+}
+
+}  // namespace wabp

@@ -1,0 +1,75 @@
+#pragma once
+
+#include "common/core/config.hpp"
+#include "protocol/replication/byte_queue.hpp"
+#include "protocol/replication/log_service.hpp"
+
+namespace wabp {
+
+/// Logs the changes of breaker positions, and a terminal's currents and voltages around each command, refusal and
+/// opening in a disturbance. The masters merge these entries, so they wait in memory while the area streams.
+class DisturbanceRecorder {
+ public:
+  /// A chattering input gets no more entries in one kChatterInterval.
+  static constexpr int kMaxSwitchingCount = 10;
+  static constexpr Duration kChatterInterval = 10s;
+
+  /// Both must outlive the recorder.
+  DisturbanceRecorder(const SubstationConfig& config, LogService& log);
+
+  /// Undoes the source's exchange of phases B and C, so that the recordings name them as the plant does.
+  void set_acb_rotation(bool is_acb) { is_acb_ = is_acb; }
+  /// `measurement` must have the opposite terminals, and `records` are those of its tick.
+  void add_tick(const Measurement& measurement, std::span<const TerminalRecord> records);
+  /// Records the substation's terminals and breakers of the window's zone.
+  void request_recording(const Window& window);
+  /// Completes at most one recording for each tick since the previous call, and logs the entries that are due.
+  void on_timer(Duration monotonic_time, bool is_streaming, bool is_picked_up);
+  /// Logs what has been measured of each recording. Call it before an orderly exit.
+  void flush_entries();
+
+ private:
+  static constexpr std::size_t kSlotCount = kMaxRecordingLength / kRecordingInterval;
+
+  struct Terminal {
+    std::size_t bus_index = 0;
+    double current_tolerance_pu = 0;
+    /// The requested time that no entry covers yet. There is none unless `from` precedes `until`.
+    Tick from;
+    Tick until;
+    Tick last_pickup;
+    /// The latest valid position.
+    std::optional<bool> is_closed;
+    Tick chatter_interval_start;
+    int switching_count = 0;
+  };
+
+  static std::size_t get_slot(Tick tick) {
+    return static_cast<std::size_t>(tick.time_since_epoch() / kRecordingInterval) % kSlotCount;
+  }
+
+  void update_position(std::size_t terminal_index, bool is_closed);
+  void request_range(Terminal& terminal, Tick from, Tick until) const;
+  /// Turns the start of the terminal's requested time into one entry.
+  void capture_samples(std::size_t terminal_index);
+  void hold_entry(const LogEntry& entry);
+  void release_entries(std::size_t max_size);
+
+  const SubstationConfig& config_;
+  LogService& log_;
+  std::vector<Terminal> terminals_;
+  std::array<Tick, kSlotCount> slot_ticks_{};
+  /// The samples of one slot are adjacent.
+  std::vector<RecordedSample> samples_;
+  Tick last_tick_;
+  Tick last_sample_tick_;
+  int capture_budget_ = 0;
+  bool is_acb_ = false;
+  bool has_request_ = false;
+  ByteQueue held_entries_;
+  /// Since when `held_entries_` has not been empty.
+  std::optional<Duration> held_since_;
+  Duration next_release_time_{};
+};
+
+}  // namespace wabp

@@ -1,0 +1,155 @@
+#include "operations/monitor/event_sequence.hpp"
+
+#include <fmt/format.h>
+
+#include "operations/history/audit_trail.hpp"
+#include "operations/history/frame_traces.hpp"
+#include "operations/history/text_formats.hpp"
+#include "operations/monitor/text_output.hpp"
+
+namespace wabp {
+namespace {
+
+/// Longer after a command, an opening has another cause.
+constexpr Duration kMaxOpeningTime = 1s;
+
+struct EventRow {
+  Timestamp time;
+  std::string event;
+  std::string node;
+  std::string element;
+  std::string detail;
+  /// The row of the history that the event belongs to, if any.
+  const FaultHistory* fault = nullptr;
+  std::optional<Duration> since_command;
+};
+
+using EventRows = std::vector<EventRow>;
+
+EventRow make_terminal_row(const AreaCatalog& catalog, TerminalId terminal, Timestamp time, std::string event) {
+  const std::optional<NodeId> substation = catalog.find_substation(terminal);
+  return {time, std::move(event), substation ? catalog.get_node_name(*substation) : "",
+          catalog.get_terminal_name(terminal)};
+}
+
+/// Relates `row` to the latest command for `breaker` that its substation had accepted.
+void add_preceding_command(const AreaEvent& event, TerminalId breaker, EventRow& row) {
+  for (const FaultHistory& fault : event.faults) {
+    for (const CommandEntry& command : fault.get_entries<CommandEntry>()) {
+      const Duration elapsed = row.time - command.time;
+      if (is_accepted(command.verdict) && fault.catalog->find_substation(breaker) == command.substation &&
+          std::ranges::count(as_span(command.decision.breakers), breaker) > 0 && elapsed >= 0s &&
+          elapsed < row.since_command.value_or(kMaxOpeningTime)) {
+        row.fault = &fault;
+        row.since_command = elapsed;
+        row.detail = fmt::format("command {}", get_name(command.verdict));
+      }
+    }
+  }
+}
+
+void add_pickups(const FaultHistory& fault, EventRows& rows) {
+  for (const auto& [terminal, trace] : collect_traces(fault)) {
+    // The first frame shows what another fault has left.
+    std::set<Direction> seen_directions{trace.begin()->second.direction};
+    for (const auto& [tick, sample] : trace) {
+      if (is_disturbed(sample.direction) && seen_directions.insert(sample.direction).second) {
+        EventRow& row = rows.emplace_back(make_terminal_row(*fault.catalog, terminal, tick, "pickup"));
+        row.detail = get_name(sample.direction);
+        row.fault = &fault;
+      }
+    }
+  }
+}
+
+/// A breaker without a position input has no other record of its opening.
+void add_interruptions(const AreaEvent& event, const FaultHistory& fault, EventRows& rows) {
+  constexpr double kResidualShare = 0.01;
+  constexpr double kMinPeakCurrentA = 50;
+  for (const TerminalId terminal : list_zone_terminals(fault)) {
+    double peak_a = 0;
+    for (const auto& [tick, sample] :
+         expand_recordings(event, terminal, {fault.window.start, fault.window.start + kMaxRecordingLength})) {
+      const double current_a =
+          std::abs(std::ranges::max(sample.currents_a, {}, [](Phasor value) { return std::abs(value); }));
+      peak_a = current_a > peak_a ? current_a : peak_a;
+      if (peak_a >= kMinPeakCurrentA && current_a < kResidualShare * peak_a) {
+        EventRow& row = rows.emplace_back(make_terminal_row(*fault.catalog, terminal, tick, "current_ended"));
+        add_preceding_command(event, terminal, row);
+        row.fault = &fault;
+        row.detail = fmt::format("peak {:.0f} A", peak_a);
+        break;
+      }
+    }
+  }
+}
+
+void add_fault_rows(const AreaEvent& event, const FaultHistory& fault, EventRows& rows) {
+  const OrderedJson summary = summarize_fault(fault);
+  const std::string reason = summary["reason"].is_null() ? "" : ": " + summary["reason"].get<std::string>();
+  rows.push_back({.time = fault.window.start,
+                  .event = "fault",
+                  .element = summary["zone"],
+                  .detail = summary["outcome"].get<std::string>() + reason,
+                  .fault = &fault});
+  add_pickups(fault, rows);
+  for (const OrderedJson& step : make_timeline(fault)) {
+    rows.push_back({.time = fault.window.start + from_milliseconds(step["offset_ms"]),
+                    .event = step["step"],
+                    .node = step["node"],
+                    .detail = step["detail"],
+                    .fault = &fault});
+  }
+  add_interruptions(event, fault, rows);
+}
+
+EventRows collect_rows(const AreaEvent& event) {
+  const AreaCatalog& catalog = *event.fault.catalog;
+  EventRows rows;
+  for (const FaultHistory& fault : event.faults) {
+    if (!fault.has_only_traces()) {
+      add_fault_rows(event, fault, rows);
+    }
+  }
+  for (const SwitchingEntry& entry : event.switchings) {
+    if (entry.time >= event.range.from) {
+      rows.push_back(make_terminal_row(catalog, entry.terminal, entry.time,
+                                       entry.is_closed ? "breaker_closed" : "breaker_opened"));
+      if (!entry.is_closed) {
+        add_preceding_command(event, entry.terminal, rows.back());
+      }
+    }
+  }
+  for (const EpochEntry& entry : event.epochs) {
+    if (entry.time >= event.range.from && is_master(catalog.get_area(), entry.node)) {
+      rows.push_back({entry.time, "authority_taken", catalog.get_node_name(entry.node), "",
+                      fmt::format("epoch {}", to_underlying(entry.epoch))});
+    }
+  }
+  for (const OperatorOrder& order : event.orders) {
+    const OrderedJson description = describe_order(catalog, order);
+    rows.push_back({order.issued_at, fmt::format("order_{}", get_name(order.action)), "", description["target"],
+                    description["operator"].get<std::string>() + ": " + description["reason"].get<std::string>()});
+  }
+  std::ranges::stable_sort(rows, {}, &EventRow::time);
+  return rows;
+}
+
+}  // namespace
+
+std::string format_event_sequence(const AreaEvent& event) {
+  const auto round_milliseconds = [](Duration duration) { return std::round(to_milliseconds(duration) * 1000) / 1000; };
+  std::string text =
+      format_csv_row({"time", "offset_ms", "event", "node", "element", "zone", "id", "since_command_ms", "detail"});
+  for (const EventRow& row : collect_rows(event)) {
+    const ZoneConfig* zone = row.fault != nullptr ? row.fault->catalog->find_zone(row.fault->window.zone) : nullptr;
+    text += format_csv_row({format_time(row.time), round_milliseconds(row.time - event.fault.window.start), row.event,
+                            row.node, row.element, zone != nullptr ? zone->name : "",
+                            row.fault != nullptr ? format_decision_id(row.fault->window) : "",
+                            row.since_command ? OrderedJson(round_milliseconds(*row.since_command)) : OrderedJson(),
+                            row.detail});
+  }
+  return text;
+}
+
+}  // namespace wabp
