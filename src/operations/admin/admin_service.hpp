@@ -12,8 +12,9 @@
 
 namespace wabp {
 
-/// Starts the node's HTTP API and, with `event_feed`, its event log. The returned objects join the node's event loop,
-/// from which they call the functions. `config`, `log_service` and `event_feed` must outlive them. Throws InputError.
+/// Starts the node's HTTP API and, with `event_feed`, its event log and outstation. The returned objects join the
+/// node's event loop, from which they call the functions. `config`, `log_service` and `event_feed` must outlive them.
+/// Throws InputError.
 std::vector<std::shared_ptr<Pollable>> start_admin_service(const MasterDaemonConfig& config, LogService& log_service,
                                                            std::function<void(MasterStatus&)> fill_status,
                                                            OrderGateway::SubmitFunction submit_order,

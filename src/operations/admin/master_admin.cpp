@@ -1,11 +1,11 @@
 #include "operations/admin/admin_service.hpp"
 #include "operations/admin/area_summary.hpp"
+#include "operations/admin/event_publisher.hpp"
 #include "operations/admin/history_routes.hpp"
 #include "operations/admin/metrics.hpp"
 #include "operations/admin/node_admin.hpp"
 #include "operations/admin/page_route.hpp"
 #include "operations/admin/status_json.hpp"
-#include "operations/events/master_event_log.hpp"
 #include "platform/catalog/catalog.hpp"
 
 namespace wabp {
@@ -18,23 +18,6 @@ struct SharedProgress {
   std::atomic<Tick> covered_until;
   /// Written before `covered_until` and read after it, so that no entry is extended past its successor.
   std::atomic<Tick> extended_entry_end;
-};
-
-/// Tells the control room what a master does.
-class EventPublisher {
- public:
-  EventPublisher(std::shared_ptr<const AreaCatalog> catalog, EventFeed& feed)
-      : catalog_(std::move(catalog)), event_log_(*catalog_, feed, read_monotonic_time()) {}
-
-  void publish_events(const MasterStatus& status) {
-    const Duration now = read_monotonic_time();
-    event_log_.log_entries(now);
-    event_log_.log_alarms(status, now);
-  }
-
- private:
-  std::shared_ptr<const AreaCatalog> catalog_;
-  MasterEventLog event_log_;
 };
 
 }  // namespace
@@ -92,10 +75,11 @@ std::vector<std::shared_ptr<Pollable>> start_admin_service(const MasterDaemonCon
                            .has_own_thread = true};
     return routes;
   };
-  const auto publisher = event_feed != nullptr ? std::make_shared<EventPublisher>(catalog, *event_feed) : nullptr;
+  const auto publisher =
+      event_feed != nullptr ? std::make_shared<EventPublisher>(config, *event_feed, read_monotonic_time()) : nullptr;
   const auto on_sample = [publisher](const MasterStatus& status) {
     if (publisher) {
-      publisher->publish_events(status);
+      publisher->publish_events(status, read_monotonic_time());
     }
   };
   return {gateway, std::make_shared<NodeAdmin<MasterStatus>>(config.admin, config.runtime.data_directory, sample_status,

@@ -12,11 +12,6 @@ namespace wabp {
 /// Puts `text` in quotes, and escapes what could end the field or the line.
 std::string quote_text(std::string_view text);
 
-/// Omits the alarms that only repeat an order, which every substation raises.
-inline AlarmSet omit_inhibitions(AlarmSet alarms) {
-  return {alarms.bits & ~(1U << to_underlying(Alarm::operator_block) | 1U << to_underlying(Alarm::shadow_mode))};
-}
-
 /// Logs each alarm that differs between `previous` and `current`. `fields` follows its name.
 void log_alarm_changes(AlarmSet previous, AlarmSet current, std::string_view fields = "");
 

@@ -37,6 +37,16 @@ std::string format_named_order(const AreaCatalog& catalog, const OperatorOrder& 
 
 }  // namespace
 
+AlarmSet get_substation_alarms(const SubstationLinkStatus& link, AlarmSet last_known_alarms) {
+  constexpr std::uint32_t kInhibitionBits =
+      1U << to_underlying(Alarm::operator_block) | 1U << to_underlying(Alarm::shadow_mode);
+  AlarmSet alarms = link.is_reachable ? AlarmSet{link.alarms.bits & ~kInhibitionBits} : last_known_alarms;
+  alarms.raise_if(Alarm::substation_unreachable, !link.is_reachable);
+  alarms.raise_if(Alarm::config_mismatch, link.has_config_mismatch);
+  alarms.raise_if(Alarm::small_path_mtu, link.has_small_path_mtu);
+  return alarms;
+}
+
 MasterEventLog::MasterEventLog(const AreaCatalog& catalog, EventFeed& feed, Duration now)
     : catalog_(catalog), feed_(feed), started_at_(now) {}
 
@@ -86,11 +96,7 @@ void MasterEventLog::log_alarms(const MasterStatus& status, Duration now) {
   log_alarm_changes(std::exchange(logged_alarms_, status.alarms), status.alarms);
   for (const SubstationLinkStatus& link : status.substations) {
     AlarmSet& logged_alarms = logged_substation_alarms_[link.substation];
-    // The alarms of an unreachable substation are unknown, not cleared.
-    AlarmSet alarms = link.is_reachable ? omit_inhibitions(link.alarms) : logged_alarms;
-    alarms.raise_if(Alarm::substation_unreachable, !link.is_reachable);
-    alarms.raise_if(Alarm::config_mismatch, link.has_config_mismatch);
-    alarms.raise_if(Alarm::small_path_mtu, link.has_small_path_mtu);
+    const AlarmSet alarms = get_substation_alarms(link, logged_alarms);
     if (alarms != logged_alarms) {
       log_alarm_changes(std::exchange(logged_alarms, alarms), alarms,
                         " substation=" + quote_text(catalog_.get_node_name(link.substation)));

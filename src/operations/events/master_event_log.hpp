@@ -8,6 +8,10 @@
 
 namespace wabp {
 
+/// Returns a substation's own alarms and the master's about it, without those that only repeat an order. While it is
+/// unreachable, its own are `last_known_alarms`.
+AlarmSet get_substation_alarms(const SubstationLinkStatus& link, AlarmSet last_known_alarms);
+
 /// Writes a master's faults, orders and alarms, and the alarms of its substations, to the text log.
 class MasterEventLog {
  public:

@@ -166,6 +166,28 @@ void validate_address(const std::string& address, const TomlLocation& location) 
                            "expected \"host:port\" with a host name or an IPv4 address without leading zeros");
 }
 
+void validate_outstation(const OutstationConfig& outstation, const TomlLocation& location) {
+  constexpr std::size_t kMaxClientCount = 16;
+  const auto is_ipv4_address = [](const std::string& text) {
+    in_addr address{};
+    return ::inet_pton(AF_INET, text.c_str(), &address) == 1;
+  };
+  const std::string& address = outstation.listen_address;
+  location["listen_address"].check_condition(
+      is_valid_address(address) && is_ipv4_address(address.substr(0, address.rfind(':'))),
+      "expected an IPv4 address and a port, such as \"10.0.0.5:2404\"");
+  location["allowed_clients"].check_condition(
+      !outstation.allowed_clients.empty() && outstation.allowed_clients.size() <= kMaxClientCount,
+      "expected 1 to {} IPv4 addresses", kMaxClientCount);
+  location["allowed_clients"].for_each_element(
+      outstation.allowed_clients, [&](const std::string& client, const TomlLocation& element) {
+        element.check_condition(is_ipv4_address(client) && client != "0.0.0.0",
+                                "expected the IPv4 address of one host, without a port or a prefix length");
+      });
+  const int common_address = outstation.common_address.value_or(1);
+  location["common_address"].check_condition(common_address > 0 && common_address < UINT16_MAX, "expected 1 to 65534");
+}
+
 void validate_runtime(const RuntimeConfig& runtime, const NodeSet& required_peers, const TomlLocation& location) {
   validate_address(runtime.listen_address, location["listen_address"]);
   if (runtime.listen_address_b) {
@@ -339,6 +361,9 @@ void validate_config(const MasterDaemonConfig& config, const toml::table& docume
   nodes.erase(master.id);
   validate_runtime(config.runtime, nodes, TomlLocation(document)["runtime"]);
   validate_address(config.admin.listen_address, TomlLocation(document)["admin"]["listen_address"]);
+  if (config.outstation) {
+    validate_outstation(*config.outstation, TomlLocation(document)["outstation"]);
+  }
 }
 
 void validate_config(const SubstationDaemonConfig& config, const toml::table& document) {

@@ -72,12 +72,26 @@ struct AdminConfig {
 };
 BOOST_DESCRIBE_STRUCT(AdminConfig, (), (listen_address, token_file))
 
+/// A master's IEC 60870-5-104 server; see docs/control-room.md.
+struct OutstationConfig {
+  /// "address:port", with an IPv4 address.
+  std::string listen_address;
+  /// IPv4 addresses.
+  std::vector<std::string> allowed_clients;
+  /// By default the area's id plus 1.
+  std::optional<std::uint16_t> common_address;
+};
+BOOST_DESCRIBE_STRUCT(OutstationConfig, (), (listen_address, allowed_clients, common_address))
+
 struct MasterDaemonConfig {
   MasterConfig master;
   RuntimeConfig runtime;
   AdminConfig admin;
+  /// Connects a control room. It is off because the protocol has no authentication; set it on a network that only the
+  /// control room reaches. See journal/iec104-outstation.md.
+  std::optional<OutstationConfig> outstation;
 };
-BOOST_DESCRIBE_STRUCT(MasterDaemonConfig, (), (master, runtime, admin))
+BOOST_DESCRIBE_STRUCT(MasterDaemonConfig, (), (master, runtime, admin, outstation))
 
 struct SubstationDaemonConfig {
   SubstationConfig substation;

@@ -167,6 +167,7 @@ int launch_scenario(Scenario scenario, const LaunchOptions& options) {
                  .output_directory = options.output_directory,
                  .scheduling = options.scheduling,
                  .has_process_bus = options.has_process_bus,
+                 .outstation_port = options.outstation_port,
                  .delay_mode = options.delay_mode,
                  .join_timeout = options.join_timeout};
   setup.plan = make_plan(setup.scenario);

@@ -16,6 +16,8 @@ struct LaunchOptions {
   /// Puts the Sampled Values and GOOSE adapters on every fault's path. Off by default, because it needs a network
   /// namespace and more cores; turn it on to test those adapters under load. See journal/process-bus-storm.md.
   bool has_process_bus = false;
+  /// Each master serves IEC 60870-5-104 to this machine, at this port plus its index among the masters.
+  std::optional<std::uint16_t> outstation_port;
   DelayMode delay_mode = DelayMode::added;
   CheckOptions check;
 };

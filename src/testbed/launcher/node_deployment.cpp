@@ -50,7 +50,14 @@ void write_node_files(RunSetup& setup, const std::map<NodeId, SocketAddress>& sh
   options.get_peer_address_b = [&](NodeId node, NodeId peer) {
     return has_second_address(peer) ? options.get_peer_address(node, peer) : "";
   };
-  options.customize_master = [&](MasterDaemonConfig& config) { set_scheduling(config.runtime, config.master.id); };
+  options.customize_master = [&](MasterDaemonConfig& config) {
+    set_scheduling(config.runtime, config.master.id);
+    if (const std::optional<std::uint16_t> first_port = setup.outstation_port) {
+      const std::size_t index = std::size_t{2} * to_underlying(config.master.area.id) +
+                                get_master_index(config.master.area, config.master.id);
+      config.outstation = {"127.0.0.1:" + std::to_string(*first_port + index), {"127.0.0.1"}};
+    }
+  };
   options.customize_substation = [&](SubstationDaemonConfig& config) {
     const AreaConfig& area = config.substation.areas.front();
     set_scheduling(config.runtime, config.substation.id);

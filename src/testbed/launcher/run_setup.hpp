@@ -27,6 +27,7 @@ struct RunSetup {
   std::filesystem::path output_directory;
   SchedulingOptions scheduling;
   bool has_process_bus = false;
+  std::optional<std::uint16_t> outstation_port;
   DelayMode delay_mode = DelayMode::added;
   Duration join_timeout{};
   /// The output directory holds the files of this host's earlier session of the same run.

@@ -1,3 +1,4 @@
+#include <boost/algorithm/string.hpp>
 #include <span>
 
 #include "operations/monitor/master_discovery.hpp"
@@ -47,6 +48,26 @@ TEST_F(PlanRevision, NewLineChangesNoIdAndOnlyTheFilesOfItsEnds) {
   EXPECT_THAT(plan_grid(), HasSubstr("No node needs new files."));
   run_program({"wabp", "plan", "--verify", get_path("run")});
   EXPECT_THAT(read_output(), testing::Not(HasSubstr("not written from")));
+}
+
+TEST_F(PlanRevision, KeepsTheOutstationAndEveryPointsAddress) {
+  const auto read_points = [&] {
+    std::set<std::string> lines;
+    return boost::split(lines, directory.read_file("run/iec104-points.csv"), boost::is_any_of("\n"));
+  };
+  plan_grid();
+  const std::string file = "run/nodes/area0-primary/config.toml";
+  directory.write_file(file, directory.read_file(file) +
+                                 "[outstation]\nlisten_address = '127.0.0.1:2404'\n"
+                                 "allowed_clients = ['127.0.0.2']\ncommon_address = 77\n");
+  plan_grid();
+  const std::set<std::string> points = read_points();
+  grid.add_line();
+  plan_grid();
+  EXPECT_TRUE(std::ranges::includes(read_points(), points));
+  EXPECT_THAT(read_points(),
+              testing::Contains(AllOf(testing::StartsWith("0,77,"), HasSubstr(R"("GRO-ELO 400","tripped")"))));
+  EXPECT_EQ(read_master().outstation.value().allowed_clients.at(0), "127.0.0.2");
 }
 
 TEST_F(PlanRevision, NewSubstationIsKnownToItsNeighborsAndSixWitnessCandidates) {

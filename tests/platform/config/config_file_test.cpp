@@ -44,6 +44,24 @@ class ConfigFile : public testing::Test {
   fs::path file = directory.get_path() / "node.toml";
 };
 
+TEST_F(ConfigFile, OutstationNeedsAnAddressAndItsClients) {
+  const auto read_outstation = [&](const std::string& keys) {
+    return read_edited_example("[runtime]", "[outstation]\n" + keys + "\n[runtime]").outstation;
+  };
+  const std::string address = "listen_address = '127.0.0.1:2404'\n";
+  const std::string clients = "allowed_clients = ['127.0.0.2']\n";
+  EXPECT_FALSE(read_edited_example().outstation);
+  EXPECT_EQ(read_outstation(address + clients + "common_address = 7").value().common_address, 7);
+  for (const auto& [keys, expected] : std::map<std::string, std::string>{
+           {address, "allowed_clients"},
+           {clients, "listen_address"},
+           {"listen_address = 'localhost:2404'\n" + clients, "master.toml:26: listen_address"},
+           {address + "allowed_clients = ['127.0.0.0/8']", "127.0.0.0/8"},
+           {address + clients + "common_address = 65535", "master.toml:28: common_address"}}) {
+    EXPECT_THAT(([&, text = keys] { read_outstation(text); }), throws_input_error(expected));
+  }
+}
+
 TEST_F(ConfigFile, ReadsValuesDefaultsAndRelativePaths) {
   const MasterDaemonConfig config = read_edited_example("version", "\xEF\xBB\xBF# Comment\r\nversion");
   EXPECT_EQ(config.master.area.timing.command_deadline, 14500us);

@@ -4,6 +4,7 @@
 #include "apps/cli/command.hpp"
 #include "apps/cli/directory_change.hpp"
 #include "operations/monitor/order_continuity.hpp"
+#include "operations/monitor/point_list_export.hpp"
 #include "planning/grid/grid_generator.hpp"
 #include "planning/grid/grid_import.hpp"
 #include "planning/planner/id_assignment.hpp"
@@ -15,6 +16,7 @@
 #include "planning/planner/plan_file.hpp"
 #include "planning/planner/revision/plan_revision.hpp"
 #include "planning/planner/zone_settings.hpp"
+#include "platform/files/file_writer.hpp"
 
 namespace wabp {
 namespace {
@@ -48,6 +50,14 @@ struct DirectoryUpdate {
   std::string changes;
   bool needs_rollout = false;
 };
+
+std::vector<MasterDaemonConfig> make_primary_configs(const Plan& plan, const NodeFileUpdate& update) {
+  std::vector<MasterDaemonConfig> configs;
+  for (const AreaConfig& area : plan.areas) {
+    configs.push_back(std::get<MasterDaemonConfig>(update.make_config(get_node(plan, area.masters[0]))));
+  }
+  return configs;
+}
 
 /// Stages the files of `plan` unless it is a dry run.
 DirectoryUpdate update_directory(const PlanArguments& arguments, const Plan* previous, Plan& plan,
@@ -87,6 +97,8 @@ DirectoryUpdate update_directory(const PlanArguments& arguments, const Plan* pre
     stage_running_files(existing, directory, arguments.change->get_transaction());
   }
   write_plan_reports(plan, assessment, directory, arguments.change->get_transaction());
+  write_file_atomically(arguments.change->get_transaction().stage_path(directory / kPointListFileName),
+                        format_point_list(make_primary_configs(plan, update)));
   update.write_files(arguments.change->get_transaction());
   return {changes, needs_rollout};
 }

@@ -49,6 +49,10 @@ CommandHandler configure_run(CLI::App& parser) {
           "--delay-mode", [&options](const std::string& name) { options.delay_mode = *parse_enum<DelayMode>(name); },
           "added (default): the real network's delay adds to the scenario's. total: a path takes the larger of the two")
       ->check(CLI::IsMember({"added", "total"}));
+  parser
+      .add_option("--outstation-port", options.outstation_port,
+                  "The masters serve IEC 60870-5-104 on 127.0.0.1, at consecutive ports from this one")
+      ->check(CLI::Range(1, 65'000));
   parser.add_flag("--process-bus", options.has_process_bus,
                   "Substations use Sampled Values and GOOSE, over veth pairs");
   return [arguments] {

@@ -92,6 +92,7 @@ void update_spare_booleans(const SubstationConfig& existing, const SubstationCon
 
 void copy_site_settings(const MasterDaemonConfig& existing, MasterDaemonConfig& config) {
   copy_host_settings(existing, config);
+  config.outstation = existing.outstation;
 }
 
 void copy_site_settings(const SubstationDaemonConfig& existing, SubstationDaemonConfig& config) {

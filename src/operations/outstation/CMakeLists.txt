@@ -1,0 +1,1 @@
+wabp_add_library(outstation wabp_events wabp_runtime)

@@ -1,0 +1,72 @@
+#include "operations/outstation/point_sampler.hpp"
+
+#include "operations/events/master_event_log.hpp"
+
+namespace wabp {
+namespace {
+
+class AddressList : public std::vector<PointAddress> {
+ public:
+  void add_if(PointAddress address, bool condition) {
+    if (condition) {
+      push_back(address);
+    }
+  }
+};
+
+void add_area_points(const AreaCatalog& catalog, const OrderedJson& summary, AddressList& addresses) {
+  const auto is_holder = [&](NodeId master) { return summary["holder"] == catalog.get_node_name(master); };
+  addresses.add_if(get_address(AreaSignal::area_protected), summary["state"] == "protected");
+  addresses.add_if(get_address(AreaSignal::area_degraded), summary["state"] == "degraded");
+  addresses.add_if(get_address(AreaSignal::area_unprotected), summary["state"] == "unprotected");
+  addresses.add_if(get_address(AreaSignal::primary_is_holder), is_holder(catalog.get_area().masters[0]));
+  addresses.add_if(get_address(AreaSignal::standby_is_holder), is_holder(catalog.get_area().masters[1]));
+  addresses.add_if(get_address(AreaSignal::this_master_is_holder), is_holder(catalog.get_master().id));
+  for (const OrderedJson& row : summary["alarms"]) {
+    addresses.push_back(get_address(parse_enum<Alarm>(row["alarm"].get<std::string>()).value()));
+  }
+}
+
+void add_zone_points(const AreaCatalog& catalog, const OrderedJson& summary, AddressList& addresses) {
+  std::set<ZoneId> unprotected_zones;
+  for (const OrderedJson& row : summary["unprotected_zones"]) {
+    const ZoneId zone = *unprotected_zones.insert(row["zone_id"].get<ZoneId>()).first;
+    const bool is_in_shadow_mode = row["inhibition"] == get_name(Alarm::shadow_mode);
+    addresses.add_if(get_address(zone, ZoneSignal::zone_healthy), row["health"] == "healthy");
+    addresses.add_if(get_address(zone, ZoneSignal::zone_blocked), !row["inhibition"].is_null() && !is_in_shadow_mode);
+    addresses.add_if(get_address(zone, ZoneSignal::zone_in_shadow_mode), is_in_shadow_mode);
+  }
+  for (const ZoneConfig& zone : catalog.get_master().zones) {
+    for (const ZoneSignal signal : {ZoneSignal::zone_protected, ZoneSignal::zone_healthy}) {
+      addresses.add_if(get_address(zone.id, signal), !unprotected_zones.contains(zone.id));
+    }
+  }
+}
+
+}  // namespace
+
+std::vector<PointAddress> list_on_addresses(const AreaCatalog& catalog, const MasterStatus& status,
+                                            const OrderedJson& summary) {
+  AddressList addresses;
+  add_area_points(catalog, summary, addresses);
+  for (const SubstationLinkStatus& link : status.substations) {
+    addresses.add_if(get_address(link.substation, SubstationSignal::substation_reachable), link.is_reachable);
+    addresses.add_if(get_address(link.substation, SubstationSignal::substation_alarm),
+                     get_substation_alarms(link, {}) != AlarmSet{});
+  }
+  add_zone_points(catalog, summary, addresses);
+  std::ranges::sort(addresses);
+  return addresses;
+}
+
+PointAddress get_pulse_address(const FaultEvent& event) {
+  const std::map<std::string_view, ZoneSignal> signals{
+      {get_name(Outcome::on_time), ZoneSignal::tripped},
+      {get_name(Outcome::inhibited), ZoneSignal::trip_inhibited},
+      {"refused", ZoneSignal::fault_refused},
+      {get_name(RefusalReason::cleared_by_main), ZoneSignal::cleared_by_main}};
+  const auto signal = signals.find(event.summary["outcome"].get<std::string>());
+  return get_address(event.window.zone, signal != signals.end() ? signal->second : ZoneSignal::trip_missed);
+}
+
+}  // namespace wabp

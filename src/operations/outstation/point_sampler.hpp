@@ -1,0 +1,15 @@
+#pragma once
+
+#include "node/master/master_status.hpp"
+#include "operations/events/fault_tracker.hpp"
+#include "operations/outstation/point_table.hpp"
+
+namespace wabp {
+
+/// Returns the points that are on, in ascending order. `summary` is the result of summarize_area() for `status`.
+std::vector<PointAddress> list_on_addresses(const AreaCatalog& catalog, const MasterStatus& status,
+                                            const OrderedJson& summary);
+
+PointAddress get_pulse_address(const FaultEvent& event);
+
+}  // namespace wabp

@@ -1,0 +1,1 @@
+wabp_add_tests(outstation ELASTIC_CLOCK wabp_adapters wabp_monitor wabp_process)
