@@ -50,3 +50,23 @@ Over 300 s the result was 7.14 MB after 30 s and 7.18 MB from 150 s on. The mast
 The aim of 7 MB was missed. Of the 7.2 MB, 1.6 MB is anonymous; the rest is clean mapped code, of which libc has 1.5 MB, libm
 0.7 MB and the injection library 0.2 MB. The wrong guess was that unused code stays on disk: of the program's text, only about
 the size of zstd was not resident, so its size matters more than its use.
+
+## After 0.6.0
+
+The largest substation passed 10 MB, and the first guess was the new `mlockall`. It was wrong: 0.6.0, which locks nothing, is almost as large.
+These are MiB after 5 s of a storm on 24 substations, one run each.
+
+| | Median | Largest (14 terminals) | Its anonymous memory | Its mapped files |
+|---|---|---|---|---|
+| 0.6.0 | 7.6 | 9.6 | 3.2 | 6.2 |
+| With locked memory and wire format 4 | 8.2 | 10.3 | 3.5 | 6.6 |
+
+The program's text has 4.0 MB, of which SQLite has 0.9, zstd 0.6 and libstdc++ 0.4. The kernel maps 64 kB around each fault, so nearly all of it is resident.
+Of the anonymous memory, 1.0 MB is the 450 ticks for a replacement, 0.5 the record history, 0.3 SQLite and 0.2 the simulated equipment.
+
+| Option | Gain | Why it was not taken |
+|---|---|---|
+| Release all mapped code after start-up, and lock what returns | Largest 10.2 to 8.7, median 8.1 to 6.9 | The code of the first trip would be neither mapped nor locked, and the peak would hardly fall |
+| Record the ticks only once a replacement has connected | 1.0 MB by count, and 4% of a tick | Each replacement would take 0.45 s longer, where a rolling change now waits 0.1 s for each substation |
+
+Both together would still leave the largest at about 8 MB. The budget stays missed. The mapped files are clean pages that all processes of a host share.
