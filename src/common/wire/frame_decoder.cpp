@@ -2,19 +2,31 @@
 
 namespace wabp {
 
-bool FrameDecoder::decode_blocks(const Frame& frame) {
+bool FrameDecoder::decode_blocks(const Frame& frame, std::span<const TickMask> selections) {
   record_counts_ = {};
-  return std::ranges::all_of(as_span(frame.blocks), [this](const RecordBlock& block) {
-    const int end_age = block.tick_count - block.tick_offset;
-    if (block.tick_offset > 0 || block.tick_count > kMaxBlockTickCount || end_age > int{kMaxFrameTickCount}) {
+  decoded_ticks_ = 0;
+  for (std::size_t index = 0; index < frame.blocks.size(); ++index) {
+    const RecordBlock& block = frame.blocks[index];
+    const TickMask ticks = get_tick_mask(block);
+    if (ticks == 0) {
       return false;
     }
-    StaticVector<TerminalRecord*, kMaxBlockTickCount> records;
-    for (int age = end_age - 1; records.size() < block.tick_count; --age) {
-      records.push_back(&records_[age * kMaxFrameBlocks + record_counts_[age]++].record);
+    const TickMask selected_ticks = ticks & (selections.empty() ? kAllTicks : selections[index]);
+    if (selected_ticks == 0) {
+      continue;
     }
-    return decode_block(block, as_span(records));
-  });
+    decoded_ticks_ |= selected_ticks;
+    std::array<TerminalRecord*, kMaxBlockTickCount> records;
+    for (std::size_t position = 0, age = std::bit_width(ticks) - 1; position < block.tick_count; ++position, --age) {
+      // The next block overwrites a record that is not selected.
+      records[position] = &records_[age * kMaxFrameBlocks + record_counts_[age]].record;
+      record_counts_[age] += selected_ticks >> age & 1U;
+    }
+    if (!decode_block(block, {records.data(), block.tick_count})) {
+      return false;
+    }
+  }
+  return true;
 }
 
 }  // namespace wabp

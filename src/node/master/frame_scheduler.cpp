@@ -11,13 +11,13 @@ constexpr std::size_t kEntriesPerLink = FrameScheduler::kMaxDeferral / 2ms;
 FrameScheduler::FrameScheduler(std::size_t link_count, FrameEvaluator& evaluator)
     : evaluator_(evaluator), links_(link_count), entries_(link_count * kEntriesPerLink) {}
 
-void FrameScheduler::submit_frame(std::size_t link_index, const Frame& frame, Timestamp received_at) {
+void FrameScheduler::submit_frame(std::size_t link_index, const Frame& frame, Timestamp received_at, bool is_urgent) {
   while (received_at - kMaxDeferral > get_oldest_receive_time()) {
     evaluate_oldest_frame();
   }
-  if (frame.is_urgent || (is_empty() && iteration_record_count_ < kIterationRecordCount)) {
+  if (is_urgent || (is_empty() && iteration_record_count_ < kIterationRecordCount)) {
     flush_link(link_index);
-    evaluate_frame(link_index, frame, received_at);
+    iteration_record_count_ += evaluator_.evaluate_frame(link_index, frame, received_at);
   } else {
     defer_frame(link_index, frame, received_at);
   }
@@ -35,8 +35,8 @@ void FrameScheduler::flush_all_links() {
   }
 }
 
-void FrameScheduler::finish_iteration() {
-  while (!is_empty() && iteration_record_count_ < kIterationRecordCount) {
+void FrameScheduler::finish_iteration(bool has_unread_datagrams) {
+  while (!has_unread_datagrams && !is_empty() && iteration_record_count_ < kIterationRecordCount) {
     evaluate_oldest_frame();
   }
   iteration_record_count_ = 0;
@@ -69,14 +69,7 @@ void FrameScheduler::evaluate_first_frame(Link& link) {
   if (is_empty()) {
     first_position_ = end_position_ = 0;
   }
-  evaluate_frame(entry.link_index, deferred_frame_, entry.received_at);
-}
-
-void FrameScheduler::evaluate_frame(std::size_t link_index, const Frame& frame, Timestamp received_at) {
-  for (const RecordBlock& block : frame.blocks) {
-    iteration_record_count_ += block.tick_count;
-  }
-  evaluator_.evaluate_frame(link_index, frame, received_at);
+  iteration_record_count_ += evaluator_.evaluate_frame(entry.link_index, deferred_frame_, entry.received_at);
 }
 
 }  // namespace wabp

@@ -9,8 +9,8 @@ namespace wabp {
 class FrameEvaluator {
  public:
   virtual ~FrameEvaluator() = default;
-  /// `link_index` identifies the sender in SubstationLinks.
-  virtual void evaluate_frame(std::size_t link_index, const Frame& frame, Timestamp received_at) = 0;
+  /// `link_index` identifies the sender in SubstationLinks. Returns the number of records that it has decoded.
+  virtual std::size_t evaluate_frame(std::size_t link_index, const Frame& frame, Timestamp received_at) = 0;
 };
 
 /// Limits the records that one loop iteration evaluates, so that urgent frames, grants and timers do not wait behind a
@@ -26,12 +26,13 @@ class FrameScheduler {
   FrameScheduler(std::size_t link_count, FrameEvaluator& evaluator);
 
   /// Evaluates `frame` or defers it.
-  void submit_frame(std::size_t link_index, const Frame& frame, Timestamp received_at);
+  void submit_frame(std::size_t link_index, const Frame& frame, Timestamp received_at, bool is_urgent);
   /// Evaluates the deferred frames of one substation.
   void flush_link(std::size_t link_index);
   void flush_all_links();
-  /// Evaluates the oldest frames up to the iteration's limit, and starts the next iteration.
-  void finish_iteration();
+  /// Evaluates the oldest frames up to the iteration's limit, or none with `has_unread_datagrams`. Starts the next
+  /// iteration.
+  void finish_iteration(bool has_unread_datagrams);
 
   /// Returns the receive time of the oldest deferred frame; kNever if there is none.
   Timestamp get_oldest_receive_time() const { return is_empty() ? kNever : get_entry(first_position_).received_at; }
@@ -62,7 +63,6 @@ class FrameScheduler {
   void defer_frame(std::size_t link_index, const Frame& frame, Timestamp received_at);
   void evaluate_oldest_frame() { evaluate_first_frame(links_[get_entry(first_position_).link_index]); }
   void evaluate_first_frame(Link& link);
-  void evaluate_frame(std::size_t link_index, const Frame& frame, Timestamp received_at);
 
   FrameEvaluator& evaluator_;
   std::vector<Link> links_;

@@ -1,8 +1,34 @@
 #pragma once
 
+#include "common/core/idle_ticks.hpp"
 #include "common/wire/datagram.hpp"
+#include "common/wire/frame_decoder.hpp"
 
 namespace wabp {
+
+/// Returns the ticks to evaluate of a frame that has waited for `delay`: all of them, then every second, fourth or
+/// eighth, and at last only the idle ticks. They are the same for each substation, so a zone's records stay complete.
+/// The others count as lost. See journal/master-load.md.
+inline TickMask select_ticks(Tick frame_tick, Duration delay) {
+  constexpr Duration kDelayPerStrideTick = 500us;
+  // A longer gap can hide a fault's current.
+  constexpr std::int64_t kMaxStride = 8;
+  const std::int64_t stride =
+      std::bit_floor(static_cast<std::uint64_t>(std::max(delay, Duration{}) / kDelayPerStrideTick));
+  if (stride <= 1) {
+    return kAllTicks;
+  }
+  TickMask ticks = 0;
+  for (std::uint64_t age = static_cast<std::uint64_t>(frame_tick.time_since_epoch().count()) % stride;
+       stride <= kMaxStride && age < kMaxFrameTickCount; age += stride) {
+    ticks |= TickMask{1} << age;
+  }
+  for (Tick tick = get_next_idle_tick(frame_tick - 1ms * int{kMaxFrameTickCount}); tick <= frame_tick;
+       tick = get_next_idle_tick(tick)) {
+    ticks |= TickMask{1} << (frame_tick - tick).count();
+  }
+  return ticks;
+}
 
 /// Bounds the backlog of a master that receives more frames than it can evaluate, and with it the delay of its refusals
 /// and of replication. A shed frame is too old to decide anything, and counts as lost.

@@ -8,6 +8,8 @@ namespace {
 
 /// A master whose oldest unread datagram is older than this stops bidding.
 constexpr Duration kMaxBacklog = 3ms;
+/// With an older one, it reads its socket before it evaluates deferred frames.
+constexpr Duration kMaxBacklogForDeferredFrames = 400us;
 /// Longest time for which a heartbeat's confirmation waits for the disk.
 constexpr Duration kMaxSyncWait = 1s;
 /// Few sends at a time keep the decision thread free for frames.
@@ -143,7 +145,7 @@ void Master::on_dropped_datagram(ByteSpan datagram, Timestamp received_at) {
 void Master::dispatch_substation_messages(ByteSpan datagram, const Envelope& envelope, std::size_t link_index) {
   std::optional<Epoch> reported_epoch;
   const auto on_frame_message = [&](const Frame& frame) {
-    frame_scheduler_.submit_frame(link_index, frame, envelope.received_at);
+    frame_scheduler_.submit_frame(link_index, frame, envelope.received_at, detect_urgency(envelope.sender, frame));
     reported_epoch = frame.epoch;
     return true;
   };
@@ -198,25 +200,48 @@ void Master::dispatch_peer_messages(ByteSpan datagram, const Envelope& envelope)
                                          [&](const auto& message) { return on_common_message(envelope, message); }});
 }
 
-void Master::evaluate_frame(std::size_t link_index, const Frame& frame, Timestamp received_at) {
+bool Master::detect_urgency(NodeId source, const Frame& frame) {
+  bool is_urgent = frame.is_urgent;
+  for (const RecordBlock& block : frame.blocks) {
+    if (frame.is_urgent) {
+      engine_.mark_urgent(source, block.terminal, frame.tick);
+    }
+    is_urgent = is_urgent || engine_.is_urgent(block.terminal, block.get_first_tick(frame.tick));
+  }
+  return is_urgent;
+}
+
+std::size_t Master::evaluate_frame(std::size_t link_index, const Frame& frame, Timestamp received_at) {
   const NodeId source = links_.get_substation(link_index);
+  const TickMask common_ticks = frame.is_urgent ? kAllTicks : select_ticks(frame.tick, now_ - received_at);
+  StaticVector<TickMask, kMaxFrameBlocks> selections;
+  std::size_t decoded_count = 0;
   for (const RecordBlock& block : frame.blocks) {
-    engine_.prefetch_records(block.terminal, block.get_first_tick(frame.tick), block.get_last_tick(frame.tick));
+    const bool is_complete =
+        common_ticks == kAllTicks || engine_.is_urgent(block.terminal, block.get_first_tick(frame.tick));
+    const TickMask ticks = selections.emplace_back(get_tick_mask(block) & (is_complete ? kAllTicks : common_ticks));
+    work_.skipped_record_count += block.tick_count - std::popcount(ticks);
+    if (ticks != 0) {
+      engine_.prefetch_records(block.terminal, frame.tick, ticks);
+      // The blocks come first, because a record may complete a decision whose command needs them.
+      blocks_.add_block(source, frame.tick, block);
+      decoded_count += block.tick_count;
+      ++work_.decoded_block_count;
+    }
   }
-  // The blocks come first, because a record may complete a decision whose command needs them.
-  for (const RecordBlock& block : frame.blocks) {
-    blocks_.add_block(source, frame.tick, block);
-  }
-  const bool is_valid = frame_decoder_.decode_frame(frame, [&](Tick tick, std::span<const TaggedRecord> records) {
+  work_.decoded_record_count += decoded_count;
+  const auto on_records = [&](Tick tick, std::span<const TaggedRecord> records) {
+    work_.evaluated_record_count += records.size();
     engine_.on_records(source, tick, records, received_at);
     if (is_plausible_tick(tick, received_at)) {
       frame_count_ += links_.on_records(link_index, tick, records, received_at) ? 1 : 0;
       trace_recorder_.add_records(source, tick, records);
     }
-  });
-  if (!is_valid) {
+  };
+  if (!frame_decoder_.decode_frame(frame, on_records, as_span(selections))) {
     endpoint_.reject_datagram(DropCause::malformed, received_at);
   }
+  return decoded_count;
 }
 
 void Master::on_forwarded_evidence(const ForwardedEvidence& evidence, Timestamp received_at) {
@@ -288,7 +313,7 @@ void Master::on_timer(const ClockReading& clock, Timestamp drained_until) {
   load_shedder_.on_timer(clock, drained_until);
   authority_.on_timer(now_,
                       clock_monitor_.is_good() && now_ - drained_until <= kMaxBacklog && !orders_.is_catching_up(now_));
-  frame_scheduler_.finish_iteration();
+  frame_scheduler_.finish_iteration(now_ - drained_until > kMaxBacklogForDeferredFrames);
   const Timestamp evaluated_until = std::min(drained_until, frame_scheduler_.get_oldest_receive_time());
   dispatcher_.on_timer(now_, drained_until);
   process_refusals(evaluated_until);
@@ -383,6 +408,7 @@ void Master::fill_status(MasterStatus& status) const {
   status.covered_until = std::min(coverage_.get_covered_until(), durable_until_);
   status.extended_entry_end = coverage_.get_extended_entry_end();
   status.key_ring_digest = authenticator_.get_key_ring_digest();
+  status.work = work_;
   status.frame_count = frame_count_;
   status.refusal_count = refusal_count_;
   links_.fill_status(status.substations, now_);

@@ -39,6 +39,8 @@ class Master final : public Node, private DecisionListener, private FrameEvaluat
   /// Call it before an orderly exit, so that the history has no gap since the last periodic entry.
   void flush_coverage() { coverage_.flush_intervals(); }
 
+  const WorkCounters& get_work_counters() const { return work_; }
+
   /// Describes the state at the latest event. Allocates only on the first call for each `status`.
   void fill_status(MasterStatus& status) const;
 
@@ -50,7 +52,9 @@ class Master final : public Node, private DecisionListener, private FrameEvaluat
   /// Handles the messages that substations and the peer may both send; returns false for any other.
   template <class T>
   bool on_common_message(const Envelope& envelope, const T& message);
-  void evaluate_frame(std::size_t link_index, const Frame& frame, Timestamp received_at) override;
+  /// A frame is urgent by its flag, or by DecisionEngine::is_urgent().
+  bool detect_urgency(NodeId source, const Frame& frame);
+  std::size_t evaluate_frame(std::size_t link_index, const Frame& frame, Timestamp received_at) override;
   void on_forwarded_evidence(const ForwardedEvidence& evidence, Timestamp received_at);
   void discard_records();
   bool on_acknowledgement(const Envelope& envelope, const Acknowledgement& acknowledgement);
@@ -100,6 +104,7 @@ class Master final : public Node, private DecisionListener, private FrameEvaluat
   std::uint64_t checkpoint_entry_count_ = 0;
   Tick checkpoint_time_;
   Tick durable_until_;
+  WorkCounters work_;
   std::uint64_t frame_count_ = 0;
   std::uint64_t refusal_count_ = 0;
 };

@@ -47,6 +47,15 @@ struct OutcomeCounters {
   Duration latency_sum{};
 };
 
+/// What a master has done with the blocks of its frames.
+struct WorkCounters {
+  std::uint64_t decoded_block_count = 0;
+  std::uint64_t decoded_record_count = 0;
+  std::uint64_t evaluated_record_count = 0;
+  /// Records that it has not evaluated because it was behind.
+  std::uint64_t skipped_record_count = 0;
+};
+
 struct MasterStatus {
   Timestamp time;
   AlarmSet alarms;
@@ -58,6 +67,7 @@ struct MasterStatus {
   LogStatus log;
   TrafficCounters traffic;
   DecisionCounters records;
+  WorkCounters work;
   OutcomeCounters outcomes;
   /// Until when the master's latest coverage entries hold, although they name an earlier end.
   Tick covered_until;

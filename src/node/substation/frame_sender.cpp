@@ -2,24 +2,16 @@
 
 #include <map>
 
+#include "common/core/idle_ticks.hpp"
 #include "protection/rule/fault_rule.hpp"
 
 namespace wabp {
 namespace {
 
-constexpr std::int64_t kIdleFramesPerSecond = 60;
-constexpr std::int64_t kTicksPerSecond = 1000;
 /// See journal/record-blocks.md.
 constexpr int kCriticalCopyCount = 2;
 /// Paced records are sent at multiples of this many ticks, so those of a line's ends wait for the same tick.
 constexpr std::int64_t kPacingTickCount = 2;
-
-/// Returns the first of the 60 idle ticks a second that is after `tick`.
-Tick get_next_idle_tick(Tick tick) {
-  const std::int64_t frame_number = tick.time_since_epoch().count() * kIdleFramesPerSecond / kTicksPerSecond + 1;
-  return Tick{
-      std::chrono::milliseconds{(frame_number * kTicksPerSecond + kIdleFramesPerSecond - 1) / kIdleFramesPerSecond}};
-}
 
 /// Returns whether `records` trip `zone` under either of its settings.
 bool is_tripping(const ZoneConfig& zone, Tick tick, ZoneRecords records) {

@@ -153,6 +153,8 @@ HttpResponse make_metrics_response(const AreaCatalog& catalog, const MasterStatu
   metrics.add_family("inhibited_zones", "Zones under a block or shadow mode.")
       .add_value(std::ranges::count_if(zones, [](const UnprotectedZone& zone) { return zone.inhibition.has_value(); }));
   metrics.add_family("frames_total", "Frames received.").add_value(status.frame_count);
+  metrics.add_family("skipped_records_total", "Records not evaluated because this master was behind.")
+      .add_value(status.work.skipped_record_count);
   metrics.add_family("decisions_total", "Decisions made.").add_value(status.outcomes.decision_count);
   metrics.add_family("refusals_total", "Windows refused.").add_value(status.refusal_count);
   metrics.add_family("outcomes_total", "Outcomes of this master's decisions.")

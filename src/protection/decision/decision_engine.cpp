@@ -13,6 +13,8 @@ namespace {
 
 constexpr Duration kMaxTickAge = 1s;
 constexpr Duration kMaxTickLead = 30ms;
+/// Reaches another end's next paced frame.
+constexpr std::chrono::milliseconds kUrgencyHoldTime{2};
 constexpr Duration kRefusalScanInterval = 2ms;
 /// Each zone is examined in one of this many scans, which is about once for each idle frame.
 constexpr std::uint32_t kZoneScanStride = 8;
@@ -110,12 +112,12 @@ void DecisionEngine::add_zone(const ZoneConfig& zone, const WindowTracker& track
   }
 }
 
-void DecisionEngine::prefetch_records(TerminalId terminal, Tick first_tick, Tick last_tick) const {
+void DecisionEngine::prefetch_records(TerminalId terminal, Tick tick, std::uint32_t age_mask) const {
   const std::optional<std::uint32_t> index = store_.find_index(terminal);
   if (!index) {
     return;
   }
-  store_.prefetch_records(*index, first_tick, last_tick);
+  store_.prefetch_records(*index, tick, age_mask);
   const std::uint32_t zone_index = terminal_zones_[*index].branch;
   if (zone_index == zones_.size()) {
     return;
@@ -125,9 +127,23 @@ void DecisionEngine::prefetch_records(TerminalId terminal, Tick first_tick, Tick
   __builtin_prefetch(&zone_configs_[zone_index].settings);
   for (const std::uint32_t other : zones_[zone_index].terminal_indexes) {
     if (other != *index) {
-      store_.prefetch_records(other, first_tick, std::min(last_tick, store_.get_newest_tick(other)));
+      const auto missing_count = std::clamp<std::int64_t>((tick - store_.get_newest_tick(other)).count(), 0, 32);
+      store_.prefetch_records(other, tick, age_mask & UINT64_MAX << missing_count);
     }
   }
+}
+
+void DecisionEngine::mark_urgent(NodeId source, TerminalId terminal, Tick tick) {
+  const std::optional<std::uint32_t> index = store_.find_index(terminal, source);
+  if (index && terminal_zones_[*index].branch < zones_.size()) {
+    activities_[terminal_zones_[*index].branch].urgent_until = tick + kUrgencyHoldTime;
+  }
+}
+
+bool DecisionEngine::is_urgent(TerminalId terminal, Tick tick) const {
+  const std::optional<std::uint32_t> index = store_.find_index(terminal);
+  const ZoneActivity& activity = index ? activities_[terminal_zones_[*index].branch] : activities_.back();
+  return activity.is_unhealthy || tick <= activity.urgent_until;
 }
 
 void DecisionEngine::report_gap(std::uint32_t terminal_index, Tick previous_tick, Tick tick,
@@ -183,6 +199,7 @@ void DecisionEngine::update_zone(std::uint32_t zone_index, Tick tick, Timestamp 
   }
   const std::optional<Window> window = zone.tracker.on_records(tick, as_span(records), received_at);
   last_fault_tick_ = std::max(last_fault_tick_, zone.tracker.get_last_fault_tick());
+  activities_[zone_index].is_unhealthy = zone.tracker.is_unhealthy();
   if (window && collect_evidence(zone, tick, evidence_)) {
     listener_.on_decision(zone.config, *window, evidence_, received_at);
     // The time of the repeated refusal tells the history that this decision is of the same fault.

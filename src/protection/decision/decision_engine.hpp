@@ -51,8 +51,13 @@ class DecisionEngine {
   void on_records(std::optional<NodeId> source, Tick tick, std::span<const TaggedRecord> records,
                   Timestamp received_at);
 
-  /// Starts loading into the cache what on_records() needs for these ticks of `terminal`.
-  void prefetch_records(TerminalId terminal, Tick first_tick, Tick last_tick) const;
+  /// Starts loading into the cache what on_records() needs for `terminal`; see RecordStore::prefetch_records().
+  void prefetch_records(TerminalId terminal, Tick tick, std::uint32_t age_mask) const;
+
+  /// Notes that `source` has sent the record of `terminal` at `tick` as urgent, so those of the other ends are too.
+  void mark_urgent(NodeId source, TerminalId terminal, Tick tick);
+  /// Returns whether the records of `terminal` from `tick` on may decide its branch, which is marked or not healthy.
+  bool is_urgent(TerminalId terminal, Tick tick) const;
 
   /// Reports refusals. Every record received before `drained_until` has been passed to on_records(). Call it at least
   /// every few milliseconds.
@@ -154,7 +159,9 @@ class DecisionEngine {
   struct ZoneActivity {
     /// The last tick that must be evaluated even if the arriving record is not picked up.
     Tick active_until;
+    Tick urgent_until;
     bool is_selected = false;
+    bool is_unhealthy = false;
   };
 
   void add_zone(const ZoneConfig& zone, const WindowTracker& tracker);

@@ -1,6 +1,7 @@
 #include "protection/decision/record_store.hpp"
 
 #include <algorithm>
+#include <bit>
 #include <memory>
 
 namespace wabp {
@@ -34,9 +35,9 @@ bool RecordStore::add_record(std::uint32_t index, Tick tick, const TaggedRecord&
   return true;
 }
 
-void RecordStore::prefetch_records(std::uint32_t index, Tick first_tick, Tick last_tick) const {
-  for (Tick tick = first_tick; tick <= last_tick; tick += 1ms) {
-    prefetch_bytes(&slots_[get_slot_index(index, tick)], sizeof(Slot));
+void RecordStore::prefetch_records(std::uint32_t index, Tick tick, std::uint32_t age_mask) const {
+  for (; age_mask != 0; age_mask &= age_mask - 1) {
+    prefetch_bytes(&slots_[get_slot_index(index, tick - 1ms * std::countr_zero(age_mask))], sizeof(Slot));
   }
 }
 

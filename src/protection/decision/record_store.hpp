@@ -26,8 +26,8 @@ class RecordStore {
   /// Returns false for a duplicate. A record from its source replaces a forwarded one, never the reverse.
   bool add_record(std::uint32_t index, Tick tick, const TaggedRecord& record, bool is_forwarded, Timestamp received_at);
 
-  /// The store exceeds the processor's caches.
-  void prefetch_records(std::uint32_t index, Tick first_tick, Tick last_tick) const;
+  /// The store exceeds the processor's caches. Bit `age` of `age_mask` selects the tick `age` before `tick`.
+  void prefetch_records(std::uint32_t index, Tick tick, std::uint32_t age_mask) const;
 
   /// Keeps get_newest_tick().
   void discard_records();

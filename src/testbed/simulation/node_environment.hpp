@@ -9,6 +9,10 @@ inline constexpr Duration kWakeupLatency = 10us;
 inline constexpr Duration kReceiveTime = 1us;
 inline constexpr Duration kSendTime = 5us;
 inline constexpr Duration kTimerTime = 1us;
+// A master's further times, which count only with SimulationOptions::master_slowdown.
+inline constexpr Duration kBlockDecodingTime = 300ns;
+inline constexpr Duration kRecordDecodingTime = 50ns;
+inline constexpr Duration kRecordEvaluationTime = 170ns;
 
 /// The rest of the simulation, as one node sees it. Times are true times.
 class NodeEnvironment {

@@ -54,6 +54,7 @@ bool SimulatedNode::replace_process(Timestamp now, Incarnation incarnation) {
 
 void SimulatedNode::create_process(Timestamp now, Incarnation incarnation) {
   process_.reset();
+  charged_record_time_ = {};
   watchdog_.reset();
   log_.reset();
   if (installed_files_) {
@@ -179,8 +180,9 @@ void SimulatedNode::run_iteration(Timestamp now, Timestamp send_limit) {
   if (!is_runnable()) {
     return;
   }
-  executed_until_ += kTimerTime;
+  charge_time(kTimerTime);
   process_->on_timer(read_clock(), to_local_time(drained_until));
+  charge_time({});
   const Timestamp local_now = to_local_time(executed_until_);
   const Duration sleep = std::clamp(process_->get_next_deadline(), local_now, local_now + kMaxSleep) - local_now;
   timer_deadline_ = executed_until_ + sleep;
@@ -204,7 +206,7 @@ std::optional<LogStatus> SimulatedNode::get_log_status() const {
 
 Timestamp SimulatedNode::send_datagram(NodeId destination, ByteSpan datagram, TrafficClass traffic_class) {
   for (NetworkIndex network = 0; network < environment_.count_networks(id_, destination); ++network) {
-    executed_until_ += kSendTime;
+    charge_time(kSendTime);
     const bool is_sent =
         is_runnable() && executed_until_ < send_limit_ &&
         environment_.transmit_datagram({id_, destination, network, traffic_class, datagram, executed_until_});
@@ -230,6 +232,18 @@ ClockReading SimulatedNode::read_clock_at(Timestamp true_time) const {
           .slew_offset = time - true_time - clock_error_.step_sum};
 }
 
+void SimulatedNode::charge_time(Duration time) {
+  if (slowdown_ > 0 && process_) {
+    const WorkCounters& work = dynamic_cast<const Master&>(*process_).get_work_counters();
+    const Duration record_time = work.decoded_block_count * kBlockDecodingTime +
+                                 work.decoded_record_count * kRecordDecodingTime +
+                                 work.evaluated_record_count * kRecordEvaluationTime;
+    time += record_time - std::exchange(charged_record_time_, record_time);
+    time = std::chrono::duration_cast<Duration>(time * slowdown_);
+  }
+  executed_until_ += time;
+}
+
 Timestamp SimulatedNode::deliver_datagrams() {
   const Timestamp before_receive = executed_until_;
   queue_.receive_until(before_receive);
@@ -239,10 +253,11 @@ Timestamp SimulatedNode::deliver_datagrams() {
     if (entry == nullptr) {
       break;
     }
-    executed_until_ += kReceiveTime;
+    charge_time(kReceiveTime);
     process_->on_datagram(entry->buffer->get_bytes(), to_local_time(entry->arrival), clock, entry->network);
     queue_.pop_received();
   }
+  charge_time({});
   const DatagramQueue::Entry* unread = queue_.peek_received();
   return unread != nullptr ? unread->arrival : before_receive;
 }

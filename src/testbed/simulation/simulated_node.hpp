@@ -27,6 +27,8 @@ class SimulatedNode final : private Transport, private BreakerDriver {
   void install_files(NodeFiles files) { installed_files_ = std::move(files); }
   /// From the next start on, a substation keeps the measurements that replace_process() needs.
   void enable_replacement() { is_replacement_enabled_ = true; }
+  /// See SimulationOptions::master_slowdown.
+  void set_slowdown(double slowdown) { slowdown_ = slowdown; }
   void start_process(Timestamp now, Incarnation incarnation);
   /// Replaces a substation's process as `wabp-substation --replace` does. Returns false if that must wait.
   bool replace_process(Timestamp now, Incarnation incarnation);
@@ -77,6 +79,8 @@ class SimulatedNode final : private Transport, private BreakerDriver {
   Timestamp get_watchdog_wakeup_time() const { return watchdog_ ? watchdog_->get_wakeup_time(is_runnable()) : kNever; }
   ClockReading read_clock_at(Timestamp true_time) const;
   ClockReading read_clock() const { return read_clock_at(executed_until_); }
+  /// Advances the process by `time`, and by the time of the records that it has processed since the previous call.
+  void charge_time(Duration time);
   Timestamp deliver_datagrams();
   void flush_pending_sends(Timestamp now, Timestamp send_limit);
 
@@ -108,6 +112,8 @@ class SimulatedNode final : private Transport, private BreakerDriver {
   ClockError clock_error_;
   /// The true time up to which the process has executed.
   Timestamp executed_until_;
+  double slowdown_ = 0;
+  Duration charged_record_time_{};
   Timestamp timer_deadline_;
   Timestamp send_limit_;
   std::deque<PendingSend> pending_sends_;

@@ -49,6 +49,9 @@ class Simulation final : private Testbed, private NodeEnvironment, private Rollo
       nodes_.push_back(std::make_unique<SimulatedNode>(
           node.id, make_node_files(plan, node, std::move(key_rings[to_underlying(node.id)])), source,
           environments_.emplace_back(environment)));
+      if (node.is_master) {
+        nodes_.back()->set_slowdown(options.master_slowdown);
+      }
       if (rollout_ && rollout_->has_step(node.id)) {
         nodes_.back()->enable_replacement();
       }
@@ -283,6 +286,9 @@ class Simulation final : private Testbed, private NodeEnvironment, private Rollo
 
   void deliver_datagram(const SentDatagram& datagram, const Transmission& transmission) {
     for (const Timestamp arrival : transmission.delivery_times) {
+      if (options_.on_delivery) {
+        options_.on_delivery(datagram, arrival);
+      }
       get_simulated_node(datagram.destination).get_queue().add_datagram(datagram.bytes, arrival, datagram.network);
       if (arrival < schedule_.get_time(datagram.destination)) {
         update_schedule(datagram.destination);

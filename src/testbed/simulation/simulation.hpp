@@ -4,6 +4,7 @@
 #include <map>
 
 #include "protocol/replication/memory_log_store.hpp"
+#include "testbed/network/sent_datagram.hpp"
 #include "testbed/scenario/scenario.hpp"
 
 namespace wabp {
@@ -20,6 +21,10 @@ struct SimulationOptions {
   std::function<std::size_t()> get_thread_limit = [] { return 1; };
   /// If set, is called every few milliseconds of the scenario with the simulated time and its final value.
   std::function<void(Duration elapsed, Duration total)> report_progress;
+  /// If set, is called with each datagram that the network will deliver, and its arrival time.
+  std::function<void(const SentDatagram&, Timestamp)> on_delivery;
+  /// The factor by which a master takes longer than the modelled times. With 0, its records take no time.
+  double master_slowdown = 0;
 };
 
 /// Runs `scenario` on the production state machines in virtual time. Deterministic; calls on different threads are

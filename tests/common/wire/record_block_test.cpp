@@ -173,5 +173,19 @@ TEST(FrameDecoderTest, GroupsTheRecordsByTickAndRejectsTicksOutsideTheFrame) {
   EXPECT_EQ(counts, (decltype(counts){{Tick{97ms}, 1}, {Tick{98ms}, 1}, {Tick{99ms}, 2}, {Tick{100ms}, 1}}));
 }
 
+TEST(FrameDecoderTest, PassesOnlyTheSelectedTicksAndSkipsABlockWithoutOne) {
+  const auto first = make_ramp(TerminalId{1}, 3);
+  const auto second = make_ramp(TerminalId{2}, 3);
+  const RecordBlock malformed{.terminal = TerminalId{3}, .tick_count = 1};
+  const Frame frame{.tick = Tick{100ms},
+                    .blocks = {encode_records(first).value(), encode_records(second).value(), malformed}};
+  std::vector<TerminalRecord> records;
+  const auto add_records = [&](Tick /*tick*/, std::span<const TaggedRecord> tagged) {
+    std::ranges::transform(tagged, std::back_inserter(records), &TaggedRecord::record);
+  };
+  EXPECT_TRUE(FrameDecoder().decode_frame(frame, add_records, std::array<TickMask, 3>{0b100, 0b011, 0b110}));
+  EXPECT_EQ(records, (std::vector{first[0], second[1], second[2]}));
+}
+
 }  // namespace
 }  // namespace wabp

@@ -4,6 +4,8 @@
 #include <numeric>
 #include <random>
 
+#include "node/master/load_shedder.hpp"
+
 namespace wabp {
 namespace {
 
@@ -13,12 +15,11 @@ class FrameSchedulerTest : public testing::Test, private FrameEvaluator {
   static constexpr std::size_t kLinkCount = 4;
 
   void submit_frame(std::size_t link_index, bool is_urgent = false) {
-    Frame frame{.tick = Tick{1ms * links.size()}, .is_urgent = is_urgent};
-    frame.blocks.assign(FrameScheduler::kIterationRecordCount / 2 / kMaxBlockTickCount,
-                        {.tick_count = kMaxBlockTickCount, .bytes = {1, 2, 3}});
+    Frame frame{.tick = Tick{1ms * links.size()}};
+    frame.blocks.push_back({.bytes = {1, 2, 3}});
     links.push_back(link_index);
     receive_times.push_back(now += 1us);
-    scheduler.submit_frame(link_index, frame, now);
+    scheduler.submit_frame(link_index, frame, now, is_urgent);
   }
 
   void submit_frames(std::initializer_list<std::size_t> link_indexes) {
@@ -35,24 +36,32 @@ class FrameSchedulerTest : public testing::Test, private FrameEvaluator {
   FrameScheduler scheduler{kLinkCount, *this};
 
  private:
-  void evaluate_frame(std::size_t link_index, const Frame& frame, Timestamp received_at) override {
+  std::size_t evaluate_frame(std::size_t link_index, const Frame& frame, Timestamp received_at) override {
     const std::size_t number = evaluated_frames.emplace_back(frame.tick.time_since_epoch().count());
     EXPECT_EQ(link_index, links[number]);
     EXPECT_EQ(received_at, receive_times[number]);
     EXPECT_THAT(frame.blocks.back().bytes, testing::ElementsAre(1, 2, 3));
+    return FrameScheduler::kIterationRecordCount / 2;
   }
 };
 
 TEST_F(FrameSchedulerTest, SpreadsABurstOverIterations) {
   submit_frames({0, 1, 2, 3, 0});
-  scheduler.finish_iteration();
+  scheduler.finish_iteration(false);
   EXPECT_THAT(evaluated_frames, testing::ElementsAre(0, 1));
   EXPECT_EQ(scheduler.get_oldest_receive_time(), receive_times[2]);
-  scheduler.finish_iteration();
+  scheduler.finish_iteration(false);
   EXPECT_THAT(evaluated_frames, testing::ElementsAre(0, 1, 2, 3));
-  scheduler.finish_iteration();
+  scheduler.finish_iteration(false);
   EXPECT_THAT(evaluated_frames, testing::ElementsAre(0, 1, 2, 3, 4));
   EXPECT_EQ(scheduler.get_oldest_receive_time(), kNever);
+}
+
+TEST_F(FrameSchedulerTest, UnreadDatagramsPrecedeDeferredFrames) {
+  submit_frames({0, 1, 2});
+  scheduler.finish_iteration(false);
+  scheduler.finish_iteration(/*has_unread_datagrams=*/true);
+  EXPECT_THAT(evaluated_frames, testing::ElementsAre(0, 1));
 }
 
 TEST_F(FrameSchedulerTest, UrgentFrameOvertakesOnlyOtherSubstations) {
@@ -74,7 +83,7 @@ TEST_F(FrameSchedulerTest, EvaluatesEachFrameOnceAndInItsSubstationsOrderWhenThe
     const std::size_t link_index = random() % kLinkCount;
     submit_frame(link_index, link_index != 0 && random() % 8 == 0);
     if (random() % 20 == 0) {
-      scheduler.finish_iteration();
+      scheduler.finish_iteration(false);
     }
   }
   scheduler.flush_all_links();
@@ -85,6 +94,24 @@ TEST_F(FrameSchedulerTest, EvaluatesEachFrameOnceAndInItsSubstationsOrderWhenThe
     std::ranges::stable_sort(*frames, {}, [&](std::size_t number) { return links[number]; });
   }
   EXPECT_EQ(evaluated_frames, expected_frames);
+}
+
+TEST(SelectTicksTest, KeepsFewerTicksAsTheDelayGrowsAndAlwaysTheIdleOnes) {
+  const auto list_ticks = [](Duration delay) {
+    const Tick frame_tick{1000s + 40ms};
+    std::vector<int> ticks;
+    for (int age = kMaxFrameTickCount; age-- > 0;) {
+      if ((select_ticks(frame_tick, delay) >> age & 1U) != 0) {
+        ticks.push_back(40 - age);
+      }
+    }
+    return ticks;
+  };
+  EXPECT_THAT(list_ticks(-1s), testing::SizeIs(kMaxFrameTickCount));
+  EXPECT_THAT(list_ticks(900us), testing::SizeIs(kMaxFrameTickCount));
+  EXPECT_THAT(list_ticks(3ms), testing::ElementsAre(12, 16, 17, 20, 24, 28, 32, 34, 36, 40));
+  EXPECT_THAT(list_ticks(7ms), testing::ElementsAre(16, 17, 24, 32, 34, 40));
+  EXPECT_THAT(list_ticks(1h), testing::ElementsAre(17, 34));
 }
 
 }  // namespace

@@ -116,6 +116,23 @@ TEST_F(DecisionEngineTest, TakesTheLatestReceiveTimeIfRecordsAreEvaluatedOutOfOr
   EXPECT_EQ(last_evidence_at, last_evidence.tick + 2500us);
 }
 
+TEST_F(DecisionEngineTest, BothEndsAreUrgentAfterOneIsMarkedAndWhileTheBranchIsUnhealthy) {
+  const auto& ends = model.get_config().zones[0].terminals;
+  run_engine(10ms);
+  const Tick tick = model.get_next_tick();
+  engine.mark_urgent(ends[1].substation, ends[0].terminal, tick);
+  EXPECT_FALSE(engine.is_urgent(ends[1].terminal, tick));
+  engine.mark_urgent(ends[0].substation, ends[0].terminal, tick);
+  EXPECT_TRUE(engine.is_urgent(ends[1].terminal, tick));
+  EXPECT_FALSE(engine.is_urgent(ends[1].terminal, tick + 10ms));
+  apply_line_fault();
+  run_engine(10ms);
+  EXPECT_TRUE(engine.is_urgent(ends[1].terminal, model.get_next_tick()));
+  model.state.line_fault_pu = {};
+  run_engine(50ms);
+  EXPECT_FALSE(engine.is_urgent(ends[1].terminal, model.get_next_tick()));
+}
+
 class LastResortTest : public DecisionEngineTest {
  protected:
   /// Raises each of `conductances_pu` to `final_pu` too slowly to disturb a terminal.

@@ -15,6 +15,7 @@ struct SimulateOptions {
   std::string output_directory;
   std::optional<std::uint64_t> seed;
   std::size_t thread_count = count_available_cores();
+  double master_slowdown = 0;
   CheckOptions check;
 };
 
@@ -36,8 +37,10 @@ ExitStatus run_simulate(const SimulateOptions& options) {
   scenario.seed = options.seed.value_or(scenario.seed);
   const Plan plan = make_plan(scenario);
   const FileDescriptor directory_lock = claim_output_directory(options.output_directory, /*is_shared=*/false);
-  const SimulationResult result =
-      simulate_scenario(scenario, plan, {[&] { return options.thread_count; }, make_simulation_progress_printer()});
+  const SimulationResult result = simulate_scenario(scenario, plan,
+                                                    {.get_thread_limit = [&] { return options.thread_count; },
+                                                     .report_progress = make_simulation_progress_printer(),
+                                                     .master_slowdown = options.master_slowdown});
   write_simulation_output(options.output_directory, plan, result);
   return static_cast<ExitStatus>(check_and_report(options.output_directory, result.record, options.check));
 }
@@ -49,6 +52,10 @@ CommandHandler configure_simulate(CLI::App& parser) {
   parser.add_option("--seed", options->seed, "Overrides the scenario's seed")->check(CLI::Range(INT64_MAX));
   parser.add_option("--threads", options->thread_count, "The most threads to use. Default: one for each core")
       ->check(CLI::Range(1, 4096));
+  parser
+      .add_option("--master-slowdown", options->master_slowdown,
+                  "Charges the masters for each record, on a core that is this many times slower than the reference")
+      ->check(CLI::Range(0.0, 1000.0));
   parser.add_flag("--strict", options->check.is_strict,
                   "A late or refused fault violates P4 if the injected failures allowed it on time");
   return [options] { return run_simulate(*options); };
