@@ -27,6 +27,8 @@ BUILD_DIRECTORY = Path(__file__).resolve().parents[2] / "build"
 QUICK_DURATION_S = 12
 COMPARISON_DELAY_MS = 4
 MAX_DETAIL_COUNT = 30
+# With a mean above this, the peaks of a storm fill a core that is half as fast.
+MAX_MASTER_LOAD_PERCENT = 30
 POLLING_OPTIONS: dict[str, list[str]] = {"automatic": [], "busy": ["--busy-polling"], "sleep": ["--no-busy-polling"]}
 
 
@@ -140,20 +142,16 @@ def compare_with_etcd(program: Path, runs: Runs, output_directory: Path) -> str:
     return format_table(header, rows) + "\n" + format_table(["Figure", "Value", "Target"], [format_metric(ratio)])
 
 
-def measure_ingest(program: Path, run_count: int) -> str:
-    """Raises CalledProcessError if the master drops a frame or misses a fault."""
-    receivers: dict[str, list[str]] = {"socket": []}
-    if os.geteuid() == 0:
-        receivers["receive ring"] = ["--receive-ring"]
-    output = "".join(f"- {name}, {subprocess.check_output([program, *options], text=True)}"
-                     for _ in range(run_count) for name, options in receivers.items())
-    rows = []
-    for name in receivers:
-        rates = [float(rate) for rate in re.findall(rf"- {name},.* (\d+) frames/s", output)]
-        rows.append(format_metric(Metric(f"frames/s, {name}, median", compute_percentile(rates, 50),
-                                         (">=", 1_000_000))))
-    return (f"## ingest: One master core, one frame a datagram\n\n{output}\n"
-            + format_table(["Figure", "Value", "Target"], rows))
+def measure_ingest(program: Path, run_count: int, output_directory: Path) -> str:
+    scenario_file = output_directory / "ingest.toml"
+    output = ""
+    for _ in range(run_count):
+        scenario_file.write_text(scenario.make_storm(QUICK_DURATION_S).format_toml(random.randrange(10**9)))
+        output += subprocess.check_output([program, scenario_file, "--slowdown", "1"], text=True)
+    loads = [float(load) for load in re.findall(r"load in 10 ms, %: mean ([\d.]+)", output)]
+    metric = Metric("mean load, median of the runs, %", compute_percentile(loads, 50), ("<=", MAX_MASTER_LOAD_PERCENT))
+    return (f"## ingest: One master core with a storm's datagrams\n\n```\n{output}```\n\n"
+            + format_table(["Figure", "Value", "Target"], [format_metric(metric)]))
 
 
 def run_benchmark(name: str, arguments: argparse.Namespace) -> dict[str, list[RunResult]]:
@@ -191,7 +189,8 @@ def main() -> int:
     for name in dict.fromkeys(arguments.rows):
         if name == "ingest":
             publish_text(measure_ingest(arguments.wabp.with_name("ingest_benchmark"),
-                                        arguments.runs or (1 if arguments.quick else Benchmark.run_count)))
+                                        arguments.runs or (1 if arguments.quick else Benchmark.run_count),
+                                        arguments.output))
             continue
         results = run_benchmark(name, arguments)
         for label, runs in results.items():
