@@ -9,13 +9,14 @@ from wabp_run import Json
 STAGES = ("master", "network", "emulator", "substation")
 
 
-def get_interlock_wait_ms(fault: Json) -> float:
-    """Reports of releases up to 0.6.0 lack the key."""
-    return float(fault.get("interlock_wait_ms") or 0)
+def get_interlock_wait_ms(item: Json) -> float:
+    """`item` is a fault or a command. Reports of releases up to 0.6.0 lack the key."""
+    return float(item.get("interlock_wait_ms") or 0)
 
 
 def read_stage_times(run_directory: Path, report: Json) -> list[Json]:
-    """Returns, for each on-time fault, its last command's entry of command_timing.json without the path delay.
+    """Returns, for each on-time fault, the entry in command_timing.json of the command that was verified last,
+    without the path delay and the wait for the interlock.
 
     The result is empty for a run without that file: a simulation, or a run on several machines."""
     timing_file = run_directory / "command_timing.json"
@@ -25,11 +26,12 @@ def read_stage_times(run_directory: Path, report: Json) -> list[Json]:
     entries = []
     for fault in report["faults"]:
         if fault["outcome"] == "on_time" and commands[fault["element"]]:
-            accepted_ms = fault["at_ms"] + fault["inception_latency_ms"]
-            last = min(commands[fault["element"]], key=lambda entry: float(abs(entry["executed_at_ms"] - accepted_ms)))
             wait_ms = get_interlock_wait_ms(fault)
+            verified_ms = fault["at_ms"] + fault["inception_latency_ms"] - wait_ms
+            last = min(commands[fault["element"]], key=lambda entry: float(
+                abs(entry["executed_at_ms"] - get_interlock_wait_ms(entry) - verified_ms)))
             entries.append(last | {"network_ms": last["network_ms"] - fault["path_delay_ms"],
-                                   "substation_ms": max(last["substation_ms"] - wait_ms, 0),
+                                   "substation_ms": max(last["substation_ms"] - get_interlock_wait_ms(last), 0),
                                    "above_path_ms": fault["latency_ms"] - fault["path_delay_ms"] - wait_ms})
     return entries
 

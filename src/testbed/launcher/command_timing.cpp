@@ -13,7 +13,8 @@ namespace {
 constexpr int kCommandTimingVersion = 1;
 
 nlohmann::ordered_json make_command_json(const RunDescription& run, const CommandTraffic& command,
-                                         const CommandDelivery& delivery, Timestamp executed_at) {
+                                         const CommandDelivery& delivery, Timestamp executed_at,
+                                         Duration interlock_wait) {
   const ZoneConfig& zone = run.topology.zones.at(to_underlying(command.window.zone));
   const Timestamp evidence_at =
       command.deadline - run.topology.areas.at(to_underlying(zone.area)).timing.command_deadline;
@@ -27,7 +28,20 @@ nlohmann::ordered_json make_command_json(const RunDescription& run, const Comman
           {"master_ms", to_milliseconds(command.first_sent_at - evidence_at)},
           {"network_ms", to_milliseconds(delivery.due_at - command.first_sent_at)},
           {"emulator_ms", to_milliseconds(delivered_at - delivery.due_at)},
-          {"substation_ms", to_milliseconds(executed_at - delivered_at)}};
+          {"substation_ms", to_milliseconds(executed_at - delivered_at)},
+          {"interlock_wait_ms", to_milliseconds(interlock_wait)}};
+}
+
+std::map<std::pair<Window, NodeId>, Duration> read_interlock_waits(const RunRecord& record) {
+  std::map<std::pair<Window, NodeId>, Duration> waits;
+  for (const NodeLog& log : record.final_logs) {
+    log.for_each_entry([&](const LogEntry& entry, ByteSpan /*bytes*/) {
+      if (const auto* command = std::get_if<CommandEntry>(&entry); command && command->verdict == Verdict::executed) {
+        waits[{command->decision.window, command->substation}] = command->interlock_wait.value;
+      }
+    });
+  }
+  return waits;
 }
 
 }  // namespace
@@ -45,6 +59,7 @@ void write_command_timing(const RunSetup& setup, const RunRecord& record, std::s
       first = &command;
     }
   }
+  auto interlock_waits = read_interlock_waits(record);
   nlohmann::ordered_json rows = nlohmann::ordered_json::array();
   for (const auto& [window, result, sent_at] : record.traffic.acknowledgements) {
     const CommandTraffic* command = first_commands[{window, result.substation, result.epoch}];
@@ -54,7 +69,8 @@ void write_command_timing(const RunSetup& setup, const RunRecord& record, std::s
     const auto delivery = deliveries_by_due_time.find(
         {to_network_address(setup.placement.get_location(result.substation).address, 1), command->first_delivered_at});
     if (delivery != deliveries_by_due_time.end()) {
-      rows.push_back(make_command_json(record.description.value(), *command, delivery->second, result.time));
+      rows.push_back(make_command_json(record.description.value(), *command, delivery->second, result.time,
+                                       interlock_waits[{window, result.substation}]));
     }
   }
   write_file_atomically(
