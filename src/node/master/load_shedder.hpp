@@ -12,8 +12,8 @@ namespace wabp {
 inline TickMask select_ticks(Tick frame_tick, Duration delay) {
   constexpr Duration kDelayPerStrideTick = 500us;
   // A longer gap can hide a fault's current.
-  constexpr std::int64_t kMaxStride = 8;
-  const std::int64_t stride =
+  constexpr std::uint64_t kMaxStride = 8;
+  const std::uint64_t stride =
       std::bit_floor(static_cast<std::uint64_t>(std::max(delay, Duration{}) / kDelayPerStrideTick));
   if (stride <= 1) {
     return kAllTicks;

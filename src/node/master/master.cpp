@@ -220,7 +220,10 @@ std::size_t Master::evaluate_frame(std::size_t link_index, const Frame& frame, T
     const bool is_complete =
         common_ticks == kAllTicks || engine_.is_urgent(block.terminal, block.get_first_tick(frame.tick));
     const TickMask ticks = selections.emplace_back(get_tick_mask(block) & (is_complete ? kAllTicks : common_ticks));
-    work_.skipped_record_count += block.tick_count - std::popcount(ticks);
+    if (const TickMask skipped_ticks = get_tick_mask(block) ^ ticks; skipped_ticks != 0) {
+      engine_.on_skipped_records(source, block.terminal, frame.tick, skipped_ticks, received_at);
+      work_.skipped_record_count += std::popcount(skipped_ticks);
+    }
     if (ticks != 0) {
       engine_.prefetch_records(block.terminal, frame.tick, ticks);
       // The blocks come first, because a record may complete a decision whose command needs them.

@@ -15,6 +15,8 @@ constexpr Duration kMaxTickAge = 1s;
 constexpr Duration kMaxTickLead = 30ms;
 /// Reaches another end's next paced frame.
 constexpr std::chrono::milliseconds kUrgencyHoldTime{2};
+/// Only every 16th or 17th tick is common to a streaming and an idle end, and a frame may be lost.
+constexpr std::chrono::milliseconds kMaxCompleteTickGap{40};
 constexpr Duration kRefusalScanInterval = 2ms;
 /// Each zone is examined in one of this many scans, which is about once for each idle frame.
 constexpr std::uint32_t kZoneScanStride = 8;
@@ -112,6 +114,13 @@ void DecisionEngine::add_zone(const ZoneConfig& zone, const WindowTracker& track
   }
 }
 
+void DecisionEngine::on_skipped_records(NodeId source, TerminalId terminal, Tick tick, std::uint32_t age_mask,
+                                        Timestamp received_at) {
+  if (const std::optional<std::uint32_t> index = store_.find_index(terminal, source)) {
+    store_.add_skipped_records(*index, tick, age_mask, received_at);
+  }
+}
+
 void DecisionEngine::prefetch_records(TerminalId terminal, Tick tick, std::uint32_t age_mask) const {
   const std::optional<std::uint32_t> index = store_.find_index(terminal);
   if (!index) {
@@ -201,7 +210,8 @@ void DecisionEngine::update_zone(std::uint32_t zone_index, Tick tick, Timestamp 
   last_fault_tick_ = std::max(last_fault_tick_, zone.tracker.get_last_fault_tick());
   activities_[zone_index].is_unhealthy = zone.tracker.is_unhealthy();
   if (window && collect_evidence(zone, tick, evidence_)) {
-    listener_.on_decision(zone.config, *window, evidence_, received_at);
+    listener_.on_decision(zone.config, *window, evidence_,
+                          std::min(received_at, find_evidence_time(zone, *window, tick)));
     // The time of the repeated refusal tells the history that this decision is of the same fault.
     if (const std::optional<Refusal> refusal = zone.reporter.take_continued_refusal()) {
       listener_.on_refusal(*refusal);
@@ -211,6 +221,23 @@ void DecisionEngine::update_zone(std::uint32_t zone_index, Tick tick, Timestamp 
     zone.reporter.add_records(zone.config, tick, as_span(records), received_at);
   }
   track_zone(zone_index, tick);
+}
+
+Timestamp DecisionEngine::find_evidence_time(const Zone& zone, const Window& window, Tick tick) const {
+  const auto get_complete_time = [&](Tick record_tick) {
+    Timestamp time;
+    for (const std::uint32_t index : zone.terminal_indexes) {
+      time = std::max(time, store_.find_first_receive_time(index, record_tick));
+    }
+    return time;
+  };
+  Timestamp evidence_at = get_complete_time(tick);
+  for (Tick earlier = tick - 1ms; earlier >= std::max(window.start, tick - kMaxCompleteTickGap) &&
+                                  std::ranges::count(as_span(find_zone_records(zone, earlier)), nullptr) > 0;
+       earlier -= 1ms) {
+    evidence_at = std::min(evidence_at, get_complete_time(earlier));
+  }
+  return evidence_at;
 }
 
 bool DecisionEngine::collect_evidence(const Zone& zone, Tick tick, Evidence& evidence) const {
@@ -433,8 +460,7 @@ std::optional<Tick> DecisionEngine::find_complete_tick(const Zone& zone) const {
   for (const std::uint32_t index : zone.terminal_indexes) {
     newest_tick = std::min(newest_tick, store_.get_newest_tick(index));
   }
-  // Only every 16th or 17th tick is common to a streaming and an idle end, and a frame may be lost.
-  for (Tick tick = newest_tick; tick > newest_tick - 40ms; tick -= 1ms) {
+  for (Tick tick = newest_tick; tick > newest_tick - kMaxCompleteTickGap; tick -= 1ms) {
     if (const auto records = find_zone_records(zone, tick); std::ranges::count(as_span(records), nullptr) == 0) {
       return tick;
     }

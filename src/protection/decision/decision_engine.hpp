@@ -51,6 +51,10 @@ class DecisionEngine {
   void on_records(std::optional<NodeId> source, Tick tick, std::span<const TaggedRecord> records,
                   Timestamp received_at);
 
+  /// Notes that records have arrived but will not be passed to on_records(), so that a later one cannot restart a
+  /// deadline. Bit `age` of `age_mask` selects the tick `age` before `tick`.
+  void on_skipped_records(NodeId source, TerminalId terminal, Tick tick, std::uint32_t age_mask, Timestamp received_at);
+
   /// Starts loading into the cache what on_records() needs for `terminal`; see RecordStore::prefetch_records().
   void prefetch_records(TerminalId terminal, Tick tick, std::uint32_t age_mask) const;
 
@@ -170,6 +174,8 @@ class DecisionEngine {
   void select_zones(std::uint32_t terminal_index, const TerminalRecord& record, Tick tick);
   void select_zone(std::uint32_t zone_index, bool is_picked_up, Tick tick);
   void update_zone(std::uint32_t zone_index, Tick tick, Timestamp received_at);
+  /// Returns when all records had arrived of `tick`, or of a tick that was skipped since the previous complete one.
+  Timestamp find_evidence_time(const Zone& zone, const Window& window, Tick tick) const;
   /// Returns nullptr for each missing record.
   StaticVector<const TerminalRecord*, kMaxZoneTerminals> find_zone_records(const Zone& zone, Tick tick) const;
   /// Returns the newest tick with all records of `zone`.

@@ -13,7 +13,7 @@ constexpr Duration kSilenceTimeout = 70ms;
 }  // namespace
 
 RecordStore::RecordStore(const std::vector<ZoneConfig>& zones)
-    : table_(zones), terminals_(table_.size()), slots_(table_.size() * kTickCount) {}
+    : table_(zones), terminals_(table_.size()), slots_(table_.size() * kTickCount), skipped_records_(slots_.size()) {}
 
 bool RecordStore::add_record(std::uint32_t index, Tick tick, const TaggedRecord& record, bool is_forwarded,
                              Timestamp received_at) {
@@ -35,6 +35,14 @@ bool RecordStore::add_record(std::uint32_t index, Tick tick, const TaggedRecord&
   return true;
 }
 
+void RecordStore::add_skipped_records(std::uint32_t index, Tick tick, std::uint32_t age_mask, Timestamp received_at) {
+  for (; age_mask != 0; age_mask &= age_mask - 1) {
+    const Tick skipped_tick = tick - 1ms * std::countr_zero(age_mask);
+    skipped_records_[get_slot_index(index, skipped_tick)] = {
+        skipped_tick, std::min(received_at, get_skipped_time(index, skipped_tick))};
+  }
+}
+
 void RecordStore::prefetch_records(std::uint32_t index, Tick tick, std::uint32_t age_mask) const {
   for (; age_mask != 0; age_mask &= age_mask - 1) {
     prefetch_bytes(&slots_[get_slot_index(index, tick - 1ms * std::countr_zero(age_mask))], sizeof(Slot));
@@ -42,6 +50,7 @@ void RecordStore::prefetch_records(std::uint32_t index, Tick tick, std::uint32_t
 }
 
 void RecordStore::discard_records() {
+  std::ranges::fill(skipped_records_, SkippedRecord{});
   for (Slot& slot : slots_) {
     slot.tick = Tick::min();
   }

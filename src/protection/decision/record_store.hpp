@@ -26,6 +26,13 @@ class RecordStore {
   /// Returns false for a duplicate. A record from its source replaces a forwarded one, never the reverse.
   bool add_record(std::uint32_t index, Tick tick, const TaggedRecord& record, bool is_forwarded, Timestamp received_at);
 
+  /// Notes the arrival of records that are not stored. `age_mask` is as for prefetch_records().
+  void add_skipped_records(std::uint32_t index, Tick tick, std::uint32_t age_mask, Timestamp received_at);
+  /// Includes skipped records. Returns kNever if the record has not arrived.
+  Timestamp find_first_receive_time(std::uint32_t index, Tick tick) const {
+    return std::min(get_skipped_time(index, tick), find_record(index, tick) ? get_receive_time(index, tick) : kNever);
+  }
+
   /// The store exceeds the processor's caches. Bit `age` of `age_mask` selects the tick `age` before `tick`.
   void prefetch_records(std::uint32_t index, Tick tick, std::uint32_t age_mask) const;
 
@@ -68,6 +75,16 @@ class RecordStore {
     alignas(kCacheLineSize / 2) TaggedRecord record;
   };
 
+  struct SkippedRecord {
+    Tick tick = Tick::min();
+    Timestamp received_at;
+  };
+
+  Timestamp get_skipped_time(std::uint32_t index, Tick tick) const {
+    const SkippedRecord& skipped = skipped_records_[get_slot_index(index, tick)];
+    return skipped.tick == tick ? skipped.received_at : kNever;
+  }
+
   static std::size_t get_slot_index(std::uint32_t index, Tick tick) {
     return index * kTickCount + static_cast<std::size_t>(tick.time_since_epoch().count()) % kTickCount;
   }
@@ -75,6 +92,7 @@ class RecordStore {
   TerminalTable table_;
   std::vector<Terminal> terminals_;
   std::vector<Slot> slots_;
+  std::vector<SkippedRecord> skipped_records_;
 };
 
 }  // namespace wabp

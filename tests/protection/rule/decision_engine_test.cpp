@@ -133,6 +133,19 @@ TEST_F(DecisionEngineTest, BothEndsAreUrgentAfterOneIsMarkedAndWhileTheBranchIsU
   EXPECT_FALSE(engine.is_urgent(ends[1].terminal, model.get_next_tick()));
 }
 
+TEST_F(DecisionEngineTest, SkippedRecordsDoNotRestartTheDeadline) {
+  run_engine(10ms);
+  const Window window = apply_line_fault();
+  for (const LineRecords& records : model.advance_time(4ms)) {
+    deliver_frame(records, 0, NodeId{0}, records.tick + 2ms);
+    engine.on_skipped_records(NodeId{1}, records.records[1].terminal, records.tick, 1, records.tick + 2500us);
+  }
+  run_engine(1ms);
+  ASSERT_THAT(decisions, ElementsAre(window));
+  EXPECT_EQ(last_evidence.tick, window.start + 4ms);
+  EXPECT_EQ(last_evidence_at, window.start + 2500us);
+}
+
 class LastResortTest : public DecisionEngineTest {
  protected:
   /// Raises each of `conductances_pu` to `final_pu` too slowly to disturb a terminal.
