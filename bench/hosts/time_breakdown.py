@@ -72,7 +72,8 @@ def find_interrupted_faults(report: Json) -> list[Json]:
 
 
 def format_probe(probe: Json | None) -> str:
-    return f"{100 * probe['late_count'] / probe['pair_count']:.2f}%" if probe else ""
+    shares = (probe.get(key) for key in ("on_time_share", "faulted_lines_on_time_share")) if probe else ()
+    return " / ".join(f"{100 * (1 - share):.2f}%" for share in shares if share is not None)
 
 
 def make_run_row(path: Path, report: Json) -> list[object]:
@@ -121,8 +122,9 @@ def main() -> None:
     parser.add_argument("--runs-only", action="store_true", help="print only the table of the runs")
     options = parser.parse_args()
     reports = {path: json.loads(path.read_text()) for path in options.reports}
-    print_table(("Run", "Exit status", "Violations", "Missed", "Probe late", "Worst area (its probe)",
-                 "Interrupted faults missed", "Handovers", "Miss stages", "Simulator lag, p99.9, ms"),
+    print_table(("Run", "Exit status", "Violations", "Missed", "Probe late, all / faulted lines",
+                 "Worst area (its probe)", "Interrupted faults missed", "Handovers", "Miss stages",
+                 "Simulator lag, p99.9, ms"),
                 (make_run_row(path, report) for path, report in reports.items()))
     if not options.runs_only:
         print_phases([fault for report in reports.values() for fault in report["faults"]])

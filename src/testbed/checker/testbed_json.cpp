@@ -9,6 +9,10 @@ constexpr std::size_t kListedStallCount = 100;
 
 double to_kilobits(std::uint64_t byte_count) { return static_cast<double>(byte_count) * 8 / 1000; }
 
+double compute_on_time_share(const ProbePairCounts& counts) {
+  return 1 - static_cast<double>(counts.late_count) / static_cast<double>(counts.pair_count);
+}
+
 ReportJson make_lateness_json(const LatenessSummary& lateness, ReportJson json = ReportJson::object()) {
   json.update({{"count", lateness.sample_count},
                {"p50_ms", to_milliseconds(lateness.p50)},
@@ -101,20 +105,32 @@ ReportJson make_testbed_json(const RunFacts& facts) {
 
 ReportJson make_probe_json(const RunRecord& record, std::optional<AreaId> area) {
   ProbePairCounts total;
+  std::map<ZoneId, ProbePairCounts> zone_totals;
   for (const HostRecord& host : record.hosts) {
     for (const ProbePairCounts& counts : host.probe_pairs) {
-      if (counts.area == area.value_or(counts.area)) {
-        total.pair_count += counts.pair_count;
-        total.late_count += counts.late_count;
+      const AreaId zone_area = record.description.value().topology.zones.at(to_underlying(counts.zone)).area;
+      if (counts.pair_count > 0 && zone_area == area.value_or(zone_area)) {
+        for (ProbePairCounts* sum : {&total, &zone_totals[counts.zone]}) {
+          sum->pair_count += counts.pair_count;
+          sum->late_count += counts.late_count;
+        }
       }
     }
   }
   if (total.pair_count == 0) {
     return nullptr;
   }
-  return {{"pair_count", total.pair_count},
-          {"late_count", total.late_count},
-          {"on_time_share", 1 - static_cast<double>(total.late_count) / static_cast<double>(total.pair_count)}};
+  std::vector<double> fault_shares;
+  for (const InjectedFault& fault : record.grid.faults) {
+    if (const auto counts = zone_totals.find(fault.zone); counts != zone_totals.end()) {
+      fault_shares.push_back(compute_on_time_share(counts->second));
+    }
+  }
+  return {
+      {"pair_count", total.pair_count},
+      {"late_count", total.late_count},
+      {"on_time_share", compute_on_time_share(total)},
+      {"faulted_lines_on_time_share", fault_shares.empty() ? ReportJson() : summarize_values(fault_shares)["mean"]}};
 }
 
 ReportJson make_bandwidth_json(const RunFacts& facts) {

@@ -68,7 +68,7 @@ void UdpProbe::add_path_pairs(NodeId master) {
     }
     const SubstationSet ends = get_substations(zone.breakers);
     if (ends.size() >= 2 && paths.contains(ends[0]) && paths.contains(ends[1])) {
-      pairs_.push_back({area.id, {paths.at(ends[0]), paths.at(ends[1])}});
+      pairs_.push_back({{zone.id}, {paths.at(ends[0]), paths.at(ends[1])}});
     }
   }
 }
@@ -105,10 +105,9 @@ void UdpProbe::send_due_probes(Timestamp now) {
 
 void UdpProbe::send_pair() {
   const std::uint64_t pair_index = sent_pair_count_++;
-  const PathPair& pair = pairs_[pair_index % pairs_.size()];
-  ProbePairCounts& counts = pair_counts_.try_emplace(pair.area, ProbePairCounts{pair.area}).first->second;
-  ++counts.pair_count;
-  ++counts.late_count;
+  PathPair& pair = pairs_[pair_index % pairs_.size()];
+  ++pair.counts.pair_count;
+  ++pair.counts.late_count;
   pending_pairs_[pair_index % pending_pairs_.size()] = {pair_index};
   const Timestamp sent_at = read_system_time();
   for (std::size_t index = 0; index < pair.paths.size(); ++index) {
@@ -150,13 +149,13 @@ void UdpProbe::record_echo(const ProbeDatagram& probe, Timestamp received_at) {
   // A command too must wake its receiver, so the one-way time ends in user space.
   statistics_.one_way.record_action(probe.sent_at, *probe.echoed_at);
   statistics_.round_trip.record_action(probe.sent_at, received_at);
-  const PathPair& pair = pairs_[pair_index % pairs_.size()];
+  PathPair& pair = pairs_[pair_index % pairs_.size()];
   PendingPair& pending = pending_pairs_[pair_index % pending_pairs_.size()];
   if (*probe.echoed_at - probe.sent_at > pair.paths[path_index].slack) {
     ++statistics_.late_count;
   } else if (pending.pair_index == pair_index && !pending.timely_paths.all() &&
              pending.timely_paths.set(path_index).all()) {
-    --pair_counts_.at(pair.area).late_count;
+    --pair.counts.late_count;
   }
 }
 
@@ -181,9 +180,7 @@ HostRecord UdpProbe::make_results() const {
   const ClockMeasurement clock = worst_clock_.value_or(ClockMeasurement{});
   HostRecord results{.clock_error = clock.error_bound,
                      .measurements = {{"clock_offset_ms", to_milliseconds(clock.offset)}}};
-  for (const auto& [area, counts] : pair_counts_) {
-    results.probe_pairs.push_back(counts);
-  }
+  std::ranges::transform(pairs_, std::back_inserter(results.probe_pairs), &PathPair::counts);
   if (const std::uint64_t sent_count = 2 * sent_pair_count_; sent_count > 0) {
     results.lateness = {statistics_.one_way.make_summary("UDP probe, one way"),
                         statistics_.round_trip.make_summary("UDP probe, round trip")};

@@ -36,7 +36,8 @@ class UdpProbe {
 
   /// The paths from a master to two substations of one zone.
   struct PathPair {
-    AreaId area{};
+    /// A pair counts as late until both its probes have proved timely.
+    ProbePairCounts counts;
     std::array<CommandPath, 2> paths;
   };
 
@@ -76,8 +77,6 @@ class UdpProbe {
   std::uint64_t sent_pair_count_ = 0;
   /// The latest pairs, each at its index modulo the size.
   std::vector<PendingPair> pending_pairs_;
-  /// A pair counts as late until both its probes have proved timely.
-  std::map<AreaId, ProbePairCounts> pair_counts_;
   Timestamp next_clock_probe_at_;
   Timestamp next_path_probe_at_ = kNever;
   Timestamp stop_at_ = kNever;

@@ -35,9 +35,9 @@ enum class DelayMode : std::uint8_t {
 };
 BOOST_DESCRIBE_ENUM(DelayMode, added, total)
 
-/// The probes from one host's masters of `area`. A pair is one datagram to each of two substations of a zone.
+/// The probes from one master. A pair is one datagram to each of two substations of `zone`.
 struct ProbePairCounts {
-  AreaId area{};
+  ZoneId zone{};
   std::uint64_t pair_count = 0;
   /// Pairs of which either datagram was late or was not echoed.
   std::uint64_t late_count = 0;

@@ -8,6 +8,7 @@ namespace {
 struct HostHeartbeat {
   std::uint64_t run_id = 0;
   std::uint32_t host_index = 0;
+  Timestamp sent_at;
 };
 
 }  // namespace
@@ -33,7 +34,7 @@ std::vector<HostSilence> HeartbeatMonitor::exchange_heartbeats(Timestamp now) {
   }
   std::array<std::uint8_t, sizeof(HostHeartbeat)> buffer{};
   Encoder encoder(buffer);
-  encoder.write(HostHeartbeat{run_id_, host_index_});
+  encoder.write(HostHeartbeat{run_id_, host_index_, now});
   for (auto& [peer_index, peer] : peers_) {
     socket_.send_datagram(peer.address, encoder.get_bytes());
     if (now - peer.heard_at > kMinSilence && !std::exchange(peer.is_silent, true)) {
@@ -47,7 +48,8 @@ void HeartbeatMonitor::receive_heartbeat(const ReceivedDatagram& datagram, std::
   Decoder decoder(datagram.bytes);
   const auto heartbeat = decoder.read_value<HostHeartbeat>();
   const auto entry = peers_.find(heartbeat.host_index);
-  if (!decoder.is_valid() || heartbeat.run_id != run_id_ || entry == peers_.end()) {
+  if (!decoder.is_valid() || heartbeat.run_id != run_id_ || entry == peers_.end() ||
+      datagram.received_at - heartbeat.sent_at > kMaxDelay) {
     return;
   }
   Peer& peer = entry->second;

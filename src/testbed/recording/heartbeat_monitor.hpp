@@ -14,6 +14,8 @@ class HeartbeatMonitor {
   static constexpr Duration kInterval = 50ms;
   /// A shorter silence is no outage.
   static constexpr Duration kMinSilence = 200ms;
+  /// A slower heartbeat counts as lost, so that an outage lasts until the network's queues have drained.
+  static constexpr Duration kMaxDelay = 100ms;
 
   /// `peers` holds the other monitors' addresses by their hosts' indices.
   HeartbeatMonitor(std::uint64_t run_id, std::uint32_t host_index, const SocketAddress& bind_address,

@@ -31,6 +31,14 @@ class Reports : public ScriptedRun {
   TemporaryDirectory directory;
 };
 
+TEST_F(Reports, ProbeIsAlsoWeightedByTheFaultsOfEachLine) {
+  add_leader_term();
+  add_trip();
+  record.hosts[0].probe_pairs = {{kWestLine, 6, 5}, {kEastLine, 10, 0}, {kWestLine, 4, 0}};
+  expect_fields(read_report_json()["summary"]["probe"],
+                R"({"pair_count": 20, "late_count": 5, "on_time_share": 0.75, "faulted_lines_on_time_share": 0.5})");
+}
+
 TEST_F(Reports, FaultOnTime) {
   add_leader_term();
   add_trip();

@@ -57,11 +57,20 @@ class UdpProbeTest : public testing::Test {
   std::deque<ProbeHost> hosts;
 };
 
+ProbePairCounts sum_counts(const HostRecord& record) {
+  ProbePairCounts total;
+  for (const ProbePairCounts& counts : record.probe_pairs) {
+    total.pair_count += counts.pair_count;
+    total.late_count += counts.late_count;
+  }
+  return total;
+}
+
 TEST_F(UdpProbeTest, PairIsOnTimeIfBothProbesAre) {
   for (const std::size_t host_index : {0, 1, 2}) {
     start_host(host_index);
   }
-  const ProbePairCounts counts = run_probes().probe_pairs.at(0);
+  const ProbePairCounts counts = sum_counts(run_probes());
   EXPECT_GT(counts.pair_count, 0);
   EXPECT_EQ(counts.late_count, 0);
 }
@@ -71,7 +80,7 @@ TEST_F(UdpProbeTest, PairIsLateIfEitherProbeIs) {
   start_host(1);
   const HostRecord record = run_probes();
   const auto lost_count = std::ranges::find(record.measurements, "udp_probe_lost_count", &HostMeasurement::name)->value;
-  const ProbePairCounts counts = record.probe_pairs.at(0);
+  const ProbePairCounts counts = sum_counts(record);
   // Some lines have one end on the silent host, some have both, and some neither.
   EXPECT_GT(2 * counts.late_count, lost_count);
   EXPECT_LT(counts.late_count, lost_count);
