@@ -57,8 +57,8 @@ Placement place_processes(const Plan& plan, std::vector<Host> hosts, const Addre
   const std::map<HostRole, HostIndices> roles = assign_roles(hosts, 2 * plan.areas.size());
   const auto select_host = [&](HostRole role, std::size_t rank, std::size_t count) {
     const HostIndices& candidates = roles.at(role);
-    // Consecutive masters take different hosts. Other processes fill the hosts in contiguous ranges.
-    const bool is_round_robin = role == HostRole::master || count <= candidates.size();
+    // An area's masters, and its witnesses, take different hosts. Other processes fill the hosts in contiguous ranges.
+    const bool is_round_robin = role == HostRole::master || role == HostRole::witness || count <= candidates.size();
     return candidates[is_round_robin ? rank % candidates.size() : rank * candidates.size() / count];
   };
   const auto place_process = [&](HostRole role, std::size_t rank, std::size_t count) {

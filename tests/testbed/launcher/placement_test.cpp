@@ -49,6 +49,19 @@ TEST_F(PlacementTest, FollowsTheRoles) {
   EXPECT_EQ(placement.get_location(plan.areas[1].witnesses[0]).host_index, 3);
 }
 
+TEST_F(PlacementTest, SeparatesTheWitnessesOfAnArea) {
+  std::vector<std::set<HostRole>> roles(5, {HostRole::witness});
+  roles.emplace_back();
+  const Placement placement = place_with_roles(roles);
+  for (const AreaConfig& area : plan.areas) {
+    std::set<std::size_t> host_indices;
+    for (const NodeId witness : area.witnesses) {
+      host_indices.insert(placement.get_location(witness).host_index);
+    }
+    EXPECT_EQ(host_indices.size(), 5);
+  }
+}
+
 TEST_F(PlacementTest, RejectsImpossibleHosts) {
   EXPECT_THROW(place_with_roles({{HostRole::substation}}), InputError);
   EXPECT_THROW(place_with_roles({{}}, 65500), InputError);
