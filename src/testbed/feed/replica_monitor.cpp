@@ -7,6 +7,8 @@ namespace {
 
 /// A replica that acknowledges the log later than this is cut off, stopped or dead.
 constexpr Duration kMaxAcknowledgementDelay = ReplicaMonitor::kMaxLag * 3 / 4;
+/// On a machine of its own, a replica that lags by less has been slowed for a while, and is not overloaded.
+constexpr Duration kMaxDistributedLag = 2s;
 
 std::string describe_replica(std::optional<AreaId> area) {
   return area ? fmt::format("the replica of area {}", to_underlying(*area)) : "the reference replica";
@@ -88,14 +90,16 @@ void ReplicaMonitor::check_replica(AreaId area, Timestamp now) {
     if (const std::optional<std::size_t> outage_index = std::exchange(replica.outage_index, std::nullopt)) {
       outages_[*outage_index].until = now;
     }
-  } else if (!replica.outage_index && due_horizon - replica.checkpoint > kMaxLag) {
-    const Timestamp stalled_at = replica.checkpoint - settings_.lookahead;
-    replica.outage_index = outages_.size();
-    outages_.push_back({area, stalled_at});
-    if (!failure_ && !(settings_.is_distributed && replica.was_disconnected)) {
-      failure_ = {stalled_at, now,
+  } else if (const Duration lag = due_horizon - replica.checkpoint; lag > kMaxLag) {
+    if (!replica.outage_index) {
+      replica.outage_index = outages_.size();
+      outages_.push_back({area, replica.checkpoint - settings_.lookahead});
+    }
+    const Duration lag_limit = settings_.is_distributed ? kMaxDistributedLag : kMaxLag;
+    if (!failure_ && lag > lag_limit && !(settings_.is_distributed && replica.was_disconnected)) {
+      failure_ = {outages_[*replica.outage_index].from, now,
                   fmt::format("the grid simulator of area {} fell over {} ms behind real time", to_underlying(area),
-                              to_milliseconds(kMaxLag))};
+                              to_milliseconds(lag_limit))};
     }
   }
 }
