@@ -14,7 +14,8 @@ Duration read_thread_cpu_time() {
 }
 
 /// The replica of one area of 1,400 substations, with 20 faults a second in each of 16 areas. Each fault is tripped
-/// 12 ms after its inception, except for `outage_ms` from 2 s on. The lag is that of a replica with a core of its own.
+/// 12 ms after its inception, except for `outage_ms` from 2 s on, and except for `missed_percent` of the faults. The
+/// lag is that of a replica with a core of its own.
 void replicate_storms(benchmark::State& state) {
   constexpr Timestamp kStormStart{1000s};
   constexpr std::chrono::seconds kRunLength = 8s;
@@ -44,7 +45,8 @@ void replicate_storms(benchmark::State& state) {
       lags.push_back(std::max(lags.back() - 2ms, Duration{}) + step_time);
       for (; fault_count < faults.size() && faults[fault_count].periods[0].from + 12ms <= now; ++fault_count) {
         for (const TerminalId breaker : faults[fault_count].necessary_breakers) {
-          if (now < outage_start || now >= outage_end) {
+          if ((now < outage_start || now >= outage_end) &&
+              std::cmp_greater_equal(fault_count * 37 % 100, state.range(1))) {
             simulator.trip_breaker(breaker, now);
           }
         }
@@ -57,7 +59,14 @@ void replicate_storms(benchmark::State& state) {
     state.counters["lag_max_ms"] = to_milliseconds(lags.back());
   }
 }
-BENCHMARK(replicate_storms)->ArgName("outage_ms")->Arg(0)->Arg(2000)->Iterations(1)->Unit(benchmark::kMillisecond);
+BENCHMARK(replicate_storms)
+    ->ArgNames({"outage_ms", "missed_percent"})
+    ->Args({0, 0})
+    ->Args({0, 20})
+    ->Args({0, 50})
+    ->Args({2000, 0})
+    ->Iterations(1)
+    ->Unit(benchmark::kMillisecond);
 
 }  // namespace
 }  // namespace wabp
