@@ -33,8 +33,7 @@ BranchModel::BranchModel(const Branch& branch, Sequence sequence) {
     const BranchSection& section = branch.sections[is_tapped ? end_index : 0];
     const Complex impedance = is_zero_sequence ? section.zero_sequence_impedance_pu : section.impedance_pu;
     const Complex shunt{0, (is_zero_sequence ? section.zero_sequence_susceptance_pu : section.susceptance_pu) / 2};
-    arms_.push_back({branch.buses[end_index], is_tapped ? impedance : impedance / 2.0, shunt,
-                     compute_turns(branch, end_index, sequence),
+    arms_.push_back({is_tapped ? impedance : impedance / 2.0, shunt, compute_turns(branch, end_index, sequence),
                      is_zero_sequence ? get_end_winding(branch, end_index).winding : Winding::grounded_wye});
     if (is_tapped) {
       junction_shunt_ += shunt;
@@ -70,41 +69,18 @@ Complex BranchModel::compute_admittance(std::size_t row, std::size_t column) con
   return std::conj(arms_[row].coupling) * admittance * arms_[column].coupling;
 }
 
-void BranchModel::add_to_matrix(SparseLdu& matrix, double scale) const {
-  for (std::size_t row = 0; row < arms_.size(); ++row) {
-    for (std::size_t column = 0; column < arms_.size(); ++column) {
-      matrix.add_to_entry(arms_[row].bus, arms_[column].bus, scale * compute_admittance(row, column));
-    }
-  }
-}
-
 Complex BranchModel::compute_end_share(const BranchPoint& point) const {
   const Arm& arm = arms_[point.end_index];
   return point.distance * arm.impedance * arm.admittance;
 }
 
-BusTerms BranchModel::compute_arm_weights(const BranchPoint& point) const {
+EndValues BranchModel::compute_current_shares(const BranchPoint& point) const {
   const Complex end_share = compute_end_share(point);
-  BusTerms weights;
+  EndValues shares;
   for (const Arm& arm : arms_) {
-    weights.push_back({arm.bus, (1.0 - end_share) * arm.admittance * junction_impedance_});
-  }
-  weights[point.end_index].value += end_share;
-  return weights;
-}
-
-BusTerms BranchModel::compute_voltage_weights(const BranchPoint& point) const {
-  BusTerms weights = compute_arm_weights(point);
-  for (std::size_t end_index = 0; end_index < arms_.size(); ++end_index) {
-    weights[end_index].value *= arms_[end_index].coupling;
-  }
-  return weights;
-}
-
-BusTerms BranchModel::compute_current_shares(const BranchPoint& point) const {
-  BusTerms shares = compute_arm_weights(point);
-  for (std::size_t end_index = 0; end_index < arms_.size(); ++end_index) {
-    shares[end_index].value *= std::conj(arms_[end_index].coupling);
+    const Complex direct_share = shares.size() == point.end_index ? end_share : 0.0;
+    shares.push_back(((1.0 - end_share) * arm.admittance * junction_impedance_ + direct_share) *
+                     std::conj(arm.coupling));
   }
   return shares;
 }
@@ -116,6 +92,20 @@ Complex BranchModel::compute_internal_impedance(const BranchPoint& first, const 
     impedance += inner * arms_[first.end_index].impedance * (1.0 - compute_end_share({first.end_index, outer}));
   }
   return impedance;
+}
+
+BranchModels make_branch_models(const Branch& branch) {
+  return {{{branch, Sequence::zero}, {branch, Sequence::positive}, {branch, Sequence::negative}}};
+}
+
+void add_branch_to_matrix(const Branch& branch, const BranchModels& models, double scale, SparseLdu& matrix) {
+  for (std::size_t row = 0; row < branch.buses.size(); ++row) {
+    for (std::size_t column = 0; column < branch.buses.size(); ++column) {
+      matrix.add_to_entry(branch.buses[row], branch.buses[column], make_sequence_vector([&](std::size_t sequence) {
+                            return scale * models[sequence].compute_admittance(row, column);
+                          }));
+    }
+  }
 }
 
 void add_switch_to_matrix(const Switch& device, Complex admittance, SparseLdu& matrix) {

@@ -6,8 +6,6 @@
 
 namespace wabp {
 
-enum class Sequence : std::uint8_t { zero, positive, negative };
-
 inline constexpr std::size_t kMaxBranchEndCount = 4;
 /// Conductance to ground at every node, which keeps a de-energized or ungrounded island solvable.
 inline constexpr double kLeakagePu = 1e-5;
@@ -24,7 +22,8 @@ struct BranchPoint {
   bool operator==(const BranchPoint&) const = default;
 };
 
-using BusTerms = StaticVector<SparseTerm, kMaxBranchEndCount>;
+/// One value for each end of a branch.
+using EndValues = StaticVector<Complex, kMaxBranchEndCount>;
 
 /// One sequence network of a line or transformer, as a star of one arm for each end. The junction of a two-ended
 /// branch is its midpoint.
@@ -36,18 +35,13 @@ class BranchModel {
 
   /// Returns the current into end `row` for a unit voltage at end `column`.
   Complex compute_admittance(std::size_t row, std::size_t column) const;
-  void add_to_matrix(SparseLdu& matrix, double scale) const;
-
-  /// Returns the voltage at `point` as weights of the bus voltages, when no current is drawn inside the branch.
-  BusTerms compute_voltage_weights(const BranchPoint& point) const;
   /// Returns each end's share of a current drawn at `point`, when all bus voltages are zero.
-  BusTerms compute_current_shares(const BranchPoint& point) const;
+  EndValues compute_current_shares(const BranchPoint& point) const;
   /// Returns the voltage drop at `first` for a unit current drawn at `second`, when all bus voltages are zero.
   Complex compute_internal_impedance(const BranchPoint& first, const BranchPoint& second) const;
 
  private:
   struct Arm {
-    BusIndex bus = 0;
     Complex impedance;
     /// Charging admittance at the end.
     Complex shunt;
@@ -63,14 +57,17 @@ class BranchModel {
 
   /// Returns the share of a current at `point` that flows through the arm's own end while the junction is grounded.
   Complex compute_end_share(const BranchPoint& point) const;
-  /// Returns the weight of the voltage behind each arm in the voltage at `point`.
-  BusTerms compute_arm_weights(const BranchPoint& point) const;
 
   StaticVector<Arm, kMaxBranchEndCount> arms_;
   Complex junction_shunt_ = kLeakagePu;
   Complex junction_impedance_;
 };
 
+/// Indexed by Sequence.
+using BranchModels = std::array<BranchModel, 3>;
+
+BranchModels make_branch_models(const Branch& branch);
+void add_branch_to_matrix(const Branch& branch, const BranchModels& models, double scale, SparseLdu& matrix);
 void add_switch_to_matrix(const Switch& device, Complex admittance, SparseLdu& matrix);
 
 /// Returns a zero matrix with the pattern of the bus admittance matrix.

@@ -122,8 +122,8 @@ DcPowerFlow solve_dc_power_flow(const GridModel& grid) {
     }
   }
   matrix.refactor_columns();
-  const auto load_angles = matrix.solve_backward(matrix.solve_forward(compute_balanced_injections(grid, members)));
-  const auto shift_angles = matrix.solve_backward(matrix.solve_forward(shift_injections));
+  const auto load_angles = matrix.solve_positive_sequence(compute_balanced_injections(grid, members));
+  const auto shift_angles = matrix.solve_positive_sequence(shift_injections);
 
   double max_angle = kMaxBranchAngle;
   for (const Branch& branch : grid.branches) {

@@ -1,7 +1,6 @@
 #include "testbed/power/network_solver.hpp"
 
 #include <Eigen/LU>
-#include <boost/container_hash/hash.hpp>
 #include <mutex>
 #include <numbers>
 
@@ -27,8 +26,16 @@ struct FaultLoop {
   bool is_series = false;
 
   /// Returns the value of the loop's site, less that of its return site.
-  Complex sum_sites(const auto& get_value) const {
-    return is_series ? get_value(site_index) - get_value(site_index + 1) : get_value(site_index);
+  auto sum_sites(const auto& get_value) const {
+    auto sum = get_value(site_index);
+    if (is_series) {
+      sum -= get_value(site_index + 1);
+    }
+    return sum;
+  }
+  SequenceVector compute_current(Complex loop_current) const {
+    return make_sequence_vector(
+        [&](std::size_t sequence) { return loop_current * std::conj(weights[sequence]) / 3.0; });
   }
 };
 
@@ -60,7 +67,7 @@ std::vector<FaultLoop> make_fault_loops(const std::vector<ShortCircuit>& short_c
   return loops;
 }
 
-/// Returns the sites on both sides of `breaker`, in the direction of SequenceNetwork::get_current.
+/// Returns the sites on both sides of `breaker`, in the direction of SequenceNetworks::get_current.
 std::array<FaultSite, 2> find_breaker_sites(const Plan& plan, TerminalId breaker) {
   const PlanTerminal& end = get_terminal(plan, breaker);
   if (end.switch_index) {
@@ -77,38 +84,39 @@ void fix_eigen_block_sizes() {
   std::call_once(flag, [] { Eigen::setCpuCacheSizes(32 << 10, 512 << 10, 8 << 20); });
 }
 
-Eigen::VectorXcd solve_loop_currents(const std::array<SequenceNetwork, 3>& networks,
-                                     const std::vector<FaultLoop>& loops, std::size_t site_count) {
-  const auto loop_count = std::ssize(loops);
-  Eigen::MatrixXcd impedances = Eigen::MatrixXcd::Zero(loop_count, loop_count);
-  Eigen::VectorXcd voltages = Eigen::VectorXcd::Zero(loop_count);
-  std::vector<Complex> site_impedances(site_count * site_count);
-  for (std::size_t sequence = 0; sequence < networks.size(); ++sequence) {
-    for (std::size_t index = 0; index < site_impedances.size(); ++index) {
-      site_impedances[index] = networks[sequence].compute_transfer_impedance(index / site_count, index % site_count);
-    }
-    for (Eigen::Index row = 0; row < loop_count; ++row) {
-      const Complex weight = loops[row].weights[sequence];
-      voltages(row) += weight * loops[row].sum_sites([&](std::size_t site_index) {
-        return networks[sequence].compute_open_circuit_voltage(site_index);
-      });
-      for (Eigen::Index column = 0; column < loop_count; ++column) {
-        const Complex impedance = loops[row].sum_sites([&](std::size_t row_site) {
-          return loops[column].sum_sites(
-              [&](std::size_t column_site) { return site_impedances[row_site * site_count + column_site]; });
-        });
-        impedances(row, column) += weight * impedance * std::conj(loops[column].weights[sequence]) / 3.0;
-      }
+Eigen::VectorXcd solve_loop_currents(const SequenceNetworks& networks, const std::vector<FaultLoop>& loops,
+                                     std::size_t site_count) {
+  std::vector<SequenceVector> site_impedances(site_count * site_count);
+  for (std::size_t row = 0; row < site_count; ++row) {
+    for (std::size_t column = 0; column <= row; ++column) {
+      const SequenceVector impedance = networks.compute_transfer_impedance(row, column);
+      site_impedances[column * site_count + row] = impedance.transpose();
+      site_impedances[row * site_count + column] = impedance;
     }
   }
-  for (Eigen::Index row = 0; row < loop_count; ++row) {
-    impedances(row, row) += loops[row].resistance_pu;
+  const auto loop_count = std::ssize(loops);
+  Eigen::MatrixXcd impedances(loop_count, loop_count);
+  Eigen::VectorXcd voltages(loop_count);
+  for (Eigen::Index column = 0; column < loop_count; ++column) {
+    const FaultLoop& loop = loops[column];
+    const SequenceVector unit_current = loop.compute_current(1);
+    for (Eigen::Index row = 0; row < loop_count; ++row) {
+      const SequenceVector impedance = loops[row].sum_sites([&](std::size_t row_site) {
+        return loop.sum_sites([&](std::size_t site) { return site_impedances[row_site * site_count + site]; });
+      });
+      const SequenceValues terms =
+          (SequenceVector::pack_values(loops[row].weights) * impedance * unit_current).unpack_values();
+      impedances(row, column) = terms[0] + terms[1] + terms[2];
+    }
+    impedances(column, column) += loop.resistance_pu;
+    voltages(column) = loop.weights[to_underlying(Sequence::positive)] *
+                       loop.sum_sites([&](std::size_t site) { return networks.get_open_circuit_voltage(site); });
   }
   return loops.empty() ? voltages : impedances.partialPivLu().solve(voltages).eval();
 }
 
-/// Returns whether the terminal's orientation opposes that of SequenceNetwork::get_current. A feeder inside the zone of
-/// a branch points into that zone.
+/// Returns whether the terminal's orientation opposes that of SequenceNetworks::get_current. A feeder inside the zone
+/// of a branch points into that zone.
 bool is_reversed(const PlanTerminal& terminal) {
   return terminal.switch_index ? terminal.end_index == 1 : is_feeder(terminal) && terminal.element.has_value();
 }
@@ -143,7 +151,7 @@ ShortCircuit make_short_circuit(const GridModel& grid, const FaultSite& site, Fa
 NetworkSolver::NetworkSolver(const Plan& plan, OperatingPoint operating_point)
     : plan_(plan),
       operating_point_(std::move(operating_point)),
-      networks_{{{plan, Sequence::zero}, {plan, Sequence::positive}, {plan, Sequence::negative}}},
+      networks_(plan),
       feeders_(plan.grid.buses.size()),
       is_closed_(plan.terminals.size(), true),
       is_switch_closed_(plan.grid.switches.size()),
@@ -175,9 +183,7 @@ void NetworkSolver::set_switch_closed(SwitchIndex index, bool is_closed) {
   }
   is_switch_closed_[index] = is_closed;
   solved_short_circuits_.reset();
-  for (SequenceNetwork& network : networks_) {
-    network.set_switch_closed(index, is_closed);
-  }
+  networks_.set_switch_closed(index, is_closed);
 }
 
 void NetworkSolver::set_breaker_closed(TerminalId terminal, bool is_closed) {
@@ -195,9 +201,7 @@ void NetworkSolver::set_breaker_closed(TerminalId terminal, bool is_closed) {
     update_feeder(end.node);
     return;
   }
-  for (SequenceNetwork& network : networks_) {
-    network.set_end_closed(*end.branch, end.end_index, is_closed);
-  }
+  networks_.set_end_closed(*end.branch, end.end_index, is_closed);
 }
 
 StaticVector<TerminalId, 2> NetworkSolver::list_terminals(TerminalId breaker) const {
@@ -229,24 +233,20 @@ void NetworkSolver::update_feeder(BusIndex bus) {
     return;
   }
   solved_short_circuits_.reset();
-  std::array<FeederModel, 3> models{};
-  auto& [zero, positive, negative] = models;
+  FeederModel model;
   if (is_breaker_closed(*feeder.terminal)) {
-    positive.admittance =
+    model.admittance =
         feeder.load_scale * operating_point_.load_admittances[bus] + operating_point_.shunt_admittances[bus];
     if (feeder.source_index) {
       const Source& source = plan_.grid.sources[*feeder.source_index];
       const Complex emf =
           operating_point_.source_emfs[*feeder.source_index] * make_portable_polar(1.0, feeder.source_angle);
-      positive.admittance += 1.0 / source.subtransient_impedance_pu;
-      positive.injection = emf / source.subtransient_impedance_pu;
-      zero.admittance = 1.0 / source.zero_sequence_impedance_pu;
+      model.admittance += 1.0 / source.subtransient_impedance_pu;
+      model.injection = emf / source.subtransient_impedance_pu;
+      model.zero_sequence_admittance = 1.0 / source.zero_sequence_impedance_pu;
     }
-    negative.admittance = positive.admittance;
   }
-  for (std::size_t sequence = 0; sequence < networks_.size(); ++sequence) {
-    networks_[sequence].set_feeder(*feeder.terminal, models[sequence]);
-  }
+  networks_.set_feeder(*feeder.terminal, model);
 }
 
 const std::vector<ShortCircuitResult>& NetworkSolver::solve_network(const std::vector<ShortCircuit>& short_circuits) {
@@ -259,13 +259,8 @@ const std::vector<ShortCircuitResult>& NetworkSolver::solve_network(const std::v
 }
 
 std::size_t NetworkSolver::hash_voltages() const {
-  std::size_t hash = 0;
-  for (const SequenceNetwork& network : networks_) {
-    const std::span<const std::byte> bytes = std::as_bytes(network.get_voltages());
-    boost::hash_combine(hash,
-                        std::hash<std::string_view>()({reinterpret_cast<const char*>(bytes.data()), bytes.size()}));
-  }
-  return hash;
+  const std::span<const std::byte> bytes = std::as_bytes(networks_.get_voltages());
+  return std::hash<std::string_view>()({reinterpret_cast<const char*>(bytes.data()), bytes.size()});
 }
 
 std::vector<ShortCircuitResult> NetworkSolver::compute_solution(const std::vector<ShortCircuit>& short_circuits) {
@@ -278,37 +273,28 @@ std::vector<ShortCircuitResult> NetworkSolver::compute_solution(const std::vecto
     }
     std::ranges::copy(find_breaker_sites(plan_, breaker), std::back_inserter(sites));
   }
-  for (SequenceNetwork& network : networks_) {
-    network.reduce_to_sites(sites);
-  }
-  std::vector<ShortCircuitResult> results(short_circuits.size());
-  for (std::size_t site_index = 0; site_index < results.size(); ++site_index) {
-    const Complex voltage = networks_[to_underlying(Sequence::positive)].compute_open_circuit_voltage(site_index);
-    results[site_index].is_energized = std::abs(voltage) > 1e-3;
-  }
-
+  networks_.reduce_to_sites(sites);
   const Eigen::VectorXcd loop_currents = solve_loop_currents(networks_, loops, sites.size());
-  std::array<std::vector<Complex>, 3> currents;
-  for (std::size_t sequence = 0; sequence < networks_.size(); ++sequence) {
-    currents[sequence].resize(sites.size());
-    for (Eigen::Index index = 0; index < loop_currents.size(); ++index) {
-      const FaultLoop& loop = loops[index];
-      const Complex current = loop_currents(index) * std::conj(loop.weights[sequence]) / 3.0;
-      currents[sequence][loop.site_index] += current;
-      if (loop.is_series) {
-        currents[sequence][loop.site_index + 1] -= current;
-      }
+  std::vector<SequenceVector> currents(sites.size());
+  for (Eigen::Index index = 0; index < loop_currents.size(); ++index) {
+    const FaultLoop& loop = loops[index];
+    const SequenceVector current = loop.compute_current(loop_currents(index));
+    currents[loop.site_index] += current;
+    if (loop.is_series) {
+      currents[loop.site_index + 1] -= current;
     }
-    networks_[sequence].apply_fault_currents(currents[sequence]);
-    for (std::size_t index = 0; index < open_pole_breakers_.size(); ++index) {
-      for (const TerminalId terminal : list_terminals(open_pole_breakers_[index])) {
-        networks_[sequence].add_current(terminal, currents[sequence][results.size() + 2 * index]);
-      }
+  }
+  networks_.apply_fault_currents(currents);
+  std::vector<ShortCircuitResult> results(short_circuits.size());
+  for (std::size_t index = 0; index < open_pole_breakers_.size(); ++index) {
+    for (const TerminalId terminal : list_terminals(open_pole_breakers_[index])) {
+      networks_.add_current(terminal, currents[results.size() + 2 * index]);
     }
   }
   for (std::size_t index = 0; index < results.size(); ++index) {
     ShortCircuitResult& result = results[index];
-    result.current = to_phase_values({currents[0][index], currents[1][index], currents[2][index]});
+    result.current = to_phase_values(currents[index].unpack_values());
+    result.is_energized = std::abs(networks_.get_open_circuit_voltage(index)) > 1e-3;
     // The secondary arc of the open phase goes out.
     result.is_energized |= !open_pole_breakers_.empty() && short_circuits[index].type != FaultType::ag &&
                            get_max_magnitude(result.current) > kMinArcCurrentPu;

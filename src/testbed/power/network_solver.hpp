@@ -6,12 +6,9 @@
 #include "common/core/phasor_math.hpp"
 #include "testbed/power/grid_events.hpp"
 #include "testbed/power/operating_point.hpp"
-#include "testbed/power/sequence_network.hpp"
+#include "testbed/power/sequence_networks.hpp"
 
 namespace wabp {
-
-/// Indexed by Sequence.
-using SequenceValues = std::array<Complex, 3>;
 
 ThreePhase to_phase_values(const SequenceValues& values);
 
@@ -63,14 +60,12 @@ class NetworkSolver {
   std::uint64_t get_solution_count() const { return solution_count_; }
   std::size_t hash_voltages() const;
 
-  SequenceValues get_voltage(BusIndex bus) const {
-    return {networks_[0].get_voltage(bus), networks_[1].get_voltage(bus), networks_[2].get_voltage(bus)};
-  }
+  SequenceValues get_voltage(BusIndex bus) const { return networks_.get_voltages()[bus].unpack_values(); }
   /// In the terminal's orientation.
   SequenceValues get_current(TerminalId terminal) const {
     const double sign = current_signs_[to_underlying(terminal)];
-    return {sign * networks_[0].get_current(terminal), sign * networks_[1].get_current(terminal),
-            sign * networks_[2].get_current(terminal)};
+    const SequenceValues current = networks_.get_current(terminal).unpack_values();
+    return {sign * current[0], sign * current[1], sign * current[2]};
   }
   double get_max_phase_current(TerminalId terminal) const {
     return get_max_magnitude(to_phase_values(get_current(terminal)));
@@ -91,8 +86,7 @@ class NetworkSolver {
 
   const Plan& plan_;
   OperatingPoint operating_point_;
-  /// Indexed by Sequence.
-  std::array<SequenceNetwork, 3> networks_;
+  SequenceNetworks networks_;
   std::vector<Feeder> feeders_;
   /// For each terminal.
   std::vector<bool> is_closed_;

@@ -22,7 +22,7 @@ using FixedVoltages = std::map<BusIndex, Complex>;
 std::vector<Complex> solve_voltages(const GridModel& grid, const OperatingPoint& point, const FixedVoltages& fixed) {
   SparseLdu matrix = make_bus_matrix(grid);
   for (const Branch& branch : grid.branches) {
-    BranchModel(branch, Sequence::positive).add_to_matrix(matrix, 1);
+    add_branch_to_matrix(branch, make_branch_models(branch), 1, matrix);
   }
   for (const Switch& device : grid.switches) {
     add_switch_to_matrix(device, device.is_normally_open ? 0 : kSwitchAdmittancePu, matrix);
@@ -36,7 +36,7 @@ std::vector<Complex> solve_voltages(const GridModel& grid, const OperatingPoint&
     injections[bus] = kIdealSourceAdmittancePu * voltage;
   }
   matrix.refactor_columns();
-  return matrix.solve_backward(matrix.solve_forward(injections));
+  return matrix.solve_positive_sequence(injections);
 }
 
 /// Returns for each bus one representative of the buses that closed switches join to it.

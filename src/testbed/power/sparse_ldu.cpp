@@ -32,11 +32,11 @@ std::vector<std::uint32_t> compute_elimination_ranks(std::size_t size, const std
 
 }  // namespace
 
-Complex compute_dot_product(const PathVector& first, const PathVector& second) {
-  Complex sum;
-  for (auto left = first.rbegin(), right = second.rbegin();
-       left != first.rend() && right != second.rend() && left->index == right->index; ++left, ++right) {
-    sum += left->value * right->value;
+SequenceVector compute_dot_product(const TreePath& first, const TreePath& second) {
+  SequenceVector sum;
+  for (std::size_t left = first.ranks.size(), right = second.ranks.size();
+       left-- > 0 && right-- > 0 && first.ranks[left] == second.ranks[right];) {
+    sum += first.row[left] * second.column[right];
   }
   return sum;
 }
@@ -56,9 +56,10 @@ SparseLdu::SparseLdu(std::size_t size, const std::vector<Edge>& edges)
   for (std::uint32_t column = 0; column < size; ++column) {
     const std::set<std::uint32_t>& rows = column_rows[column];
     for (const std::uint32_t row : rows) {
-      row_entries_[row].push_back({column, static_cast<std::uint32_t>(matrix_[column].entries.size())});
-      matrix_[column].entries.push_back({row});
+      row_entries_[row].push_back({column, static_cast<std::uint32_t>(matrix_[column].rows.size())});
+      matrix_[column].rows.push_back(row);
     }
+    matrix_[column].values.resize(rows.size());
     if (!rows.empty()) {
       column_rows[*rows.begin()].insert(std::next(rows.begin()), rows.end());
     }
@@ -66,15 +67,14 @@ SparseLdu::SparseLdu(std::size_t size, const std::vector<Edge>& edges)
   factors_ = matrix_;
 }
 
-void SparseLdu::add_to_entry(std::uint32_t row, std::uint32_t column, Complex value) {
-  const auto [low_rank, high_rank] = std::minmax(ranks_[row], ranks_[column]);
-  is_stale_[low_rank] = true;
+void SparseLdu::add_to_entry(std::uint32_t row, std::uint32_t column, const SequenceVector& value) {
+  Column& target = matrix_[ranks_[column]];
   if (row == column) {
-    matrix_[low_rank].diagonal += value;
-    return;
+    target.diagonal += value;
+  } else if (ranks_[row] > ranks_[column]) {
+    target.values[std::ranges::lower_bound(target.rows, ranks_[row]) - target.rows.begin()] += value;
   }
-  Entry& entry = *std::ranges::lower_bound(matrix_[low_rank].entries, high_rank, {}, &Entry::row);
-  (ranks_[row] == high_rank ? entry.lower : entry.upper) += value;
+  is_stale_[std::min(ranks_[row], ranks_[column])] = true;
 }
 
 void SparseLdu::refactor_columns() {
@@ -84,102 +84,98 @@ void SparseLdu::refactor_columns() {
     }
     refactor_column(column);
     is_stale_[column] = false;
-    if (!matrix_[column].entries.empty()) {
-      is_stale_[matrix_[column].entries.front().row] = true;
+    if (!matrix_[column].rows.empty()) {
+      is_stale_[matrix_[column].rows.front()] = true;
     }
+  }
+}
+
+void SparseLdu::subtract_column(const Column& column, std::size_t first_index, SequenceVector factor,
+                                std::vector<SequenceVector>& target) {
+  const std::span rows(column.rows);
+  const std::span values(column.values);
+  const std::span results(target);
+  for (std::size_t index = first_index; index < rows.size(); ++index) {
+    results[rows[index]] -= values[index] * factor;
   }
 }
 
 void SparseLdu::refactor_column(std::uint32_t column_index) {
-  Complex pivot = matrix_[column_index].diagonal;
-  for (const Entry& entry : matrix_[column_index].entries) {
-    workspace_[entry.row] = entry;
+  const Column& source = matrix_[column_index];
+  workspace_[column_index] = source.diagonal;
+  for (std::size_t index = 0; index < source.rows.size(); ++index) {
+    workspace_[source.rows[index]] = source.values[index];
   }
-  for (const EntryReference& reference : row_entries_[column_index]) {
-    const Column& earlier = factors_[reference.column];
-    const Entry& crossing = earlier.entries[reference.entry_index];
-    const Complex scaled_upper = earlier.diagonal * crossing.upper;
-    const Complex scaled_lower = earlier.diagonal * crossing.lower;
-    pivot -= crossing.lower * scaled_upper;
-    for (const Entry& entry : std::span(earlier.entries).subspan(reference.entry_index + 1)) {
-      workspace_[entry.row].lower -= entry.lower * scaled_upper;
-      workspace_[entry.row].upper -= entry.upper * scaled_lower;
-    }
+  for (const auto& [earlier_index, entry_index] : row_entries_[column_index]) {
+    const Column& earlier = factors_[earlier_index];
+    subtract_column(earlier, entry_index, earlier.diagonal * earlier.values[entry_index].transpose(), workspace_);
   }
-  const Complex inverse_pivot = 1.0 / pivot;
-  factors_[column_index].diagonal = pivot;
-  inverse_pivots_[column_index] = inverse_pivot;
-  for (Entry& entry : factors_[column_index].entries) {
-    entry.lower = workspace_[entry.row].lower * inverse_pivot;
-    entry.upper = workspace_[entry.row].upper * inverse_pivot;
+  Column& factor = factors_[column_index];
+  factor.diagonal = std::exchange(workspace_[column_index], {});
+  const SequenceValues pivots = factor.diagonal.unpack_values();
+  inverse_pivots_[column_index] = make_sequence_vector([&](std::size_t sequence) { return 1.0 / pivots[sequence]; });
+  for (std::size_t index = 0; index < factor.rows.size(); ++index) {
+    factor.values[index] = std::exchange(workspace_[factor.rows[index]], {}) * inverse_pivots_[column_index];
   }
 }
 
-std::vector<Complex> SparseLdu::solve_forward(const std::vector<Complex>& right_side) const {
-  std::vector<Complex> result(ranks_.size());
+std::vector<SequenceVector> SparseLdu::solve_forward(const std::vector<Complex>& right_side) const {
+  std::vector<SequenceVector> result(ranks_.size());
   for (std::size_t index = 0; index < ranks_.size(); ++index) {
-    result[ranks_[index]] = right_side[index];
+    result[ranks_[index]] = SequenceVector::pack_values({0, right_side[index], 0});
   }
   for (std::size_t column = 0; column < result.size(); ++column) {
-    const Complex value = result[column];
-    if (value == Complex{}) {
-      continue;
+    if (const SequenceVector value = result[column]; value.unpack_values() != SequenceValues{}) {
+      subtract_column(factors_[column], 0, value, result);
+      result[column] = value * inverse_pivots_[column];
     }
-    for (const Entry& entry : factors_[column].entries) {
-      result[entry.row] -= entry.lower * value;
-    }
-    result[column] = value * inverse_pivots_[column];
   }
   return result;
 }
 
-std::vector<Complex> SparseLdu::solve_backward(std::vector<Complex> intermediate) const {
+std::vector<SequenceVector> SparseLdu::solve_backward(std::vector<SequenceVector> intermediate) const {
   for (std::size_t row = intermediate.size(); row-- > 0;) {
-    Complex value = intermediate[row];
-    for (const Entry& entry : factors_[row].entries) {
-      value -= entry.upper * intermediate[entry.row];
+    const Column& column = factors_[row];
+    SequenceVector value = intermediate[row];
+    for (std::size_t index = 0; index < column.rows.size(); ++index) {
+      value -= column.values[index].transpose() * intermediate[column.rows[index]];
     }
     intermediate[row] = value;
   }
-  std::vector<Complex> result(ranks_.size());
+  std::vector<SequenceVector> result(ranks_.size());
   for (std::size_t index = 0; index < ranks_.size(); ++index) {
     result[index] = intermediate[ranks_[index]];
   }
   return result;
 }
 
-PathVector SparseLdu::solve_column_path(std::span<const SparseTerm> terms) const {
-  PathVector path = solve_path(terms, &Entry::lower);
-  for (SparseTerm& term : path) {
-    term.value *= inverse_pivots_[term.index];
+std::vector<Complex> SparseLdu::solve_positive_sequence(const std::vector<Complex>& right_side) const {
+  std::vector<Complex> result;
+  for (const SequenceVector& value : solve_backward(solve_forward(right_side))) {
+    result.push_back(value.unpack_values()[1]);
   }
-  return path;
+  return result;
 }
 
-PathVector SparseLdu::solve_row_path(std::span<const SparseTerm> terms) const {
-  return solve_path(terms, &Entry::upper);
-}
-
-PathVector SparseLdu::solve_path(std::span<const SparseTerm> terms, Complex Entry::*triangle) const {
-  const auto get_rank = [this](const SparseTerm& term) { return ranks_[term.index]; };
-  PathVector path{{get_rank(*std::ranges::min_element(terms, {}, get_rank))}};
-  while (!factors_[path.back().index].entries.empty()) {
-    path.push_back({factors_[path.back().index].entries.front().row});
-  }
+void SparseLdu::solve_path(std::span<const SparseTerm> terms, TreePath& path) {
+  path.ranks.assign(1, UINT32_MAX);
+  path.column.clear();
+  path.row.clear();
   for (const SparseTerm& term : terms) {
-    std::ranges::find(path, get_rank(term), &SparseTerm::index)->value = term.value;
+    workspace_[ranks_[term.index]] += term.value;
+    path.ranks[0] = std::min(path.ranks[0], ranks_[term.index]);
   }
-  for (auto term = path.begin(); term != path.end(); ++term) {
-    const Complex value = term->value;
-    auto target = term;
-    for (const Entry& entry : factors_[term->index].entries) {
-      while (target->index != entry.row) {
-        ++target;
-      }
-      target->value -= entry.*triangle * value;
+  while (true) {
+    const std::uint32_t rank = path.ranks.back();
+    const SequenceVector value = std::exchange(workspace_[rank], {});
+    path.row.push_back(value.transpose());
+    path.column.push_back(value * inverse_pivots_[rank]);
+    if (factors_[rank].rows.empty()) {
+      return;
     }
+    subtract_column(factors_[rank], 0, value, workspace_);
+    path.ranks.push_back(factors_[rank].rows.front());
   }
-  return path;
 }
 
 }  // namespace wabp
