@@ -176,7 +176,10 @@ TEST_F(GridReplicaTest, ReplicaThatFallsBehindWithTheLogInHandMakesTheRunInvalid
   start_run();
   hosts[1].poll_interval = 30ms;  // Each call simulates at most 20 ms.
   run_for(2s);
-  EXPECT_THAT(make_record().invalid_reasons, ElementsAre(HasSubstr("area 1 fell over 200 ms behind")));
+  EXPECT_THAT(make_record().invalid_reasons, IsEmpty());
+  EXPECT_EQ(make_record().events.at(0).action, InjectedAction::feed_stall);
+  run_for(5s);
+  EXPECT_THAT(make_record().invalid_reasons, ElementsAre(HasSubstr("area 1 fell over 2000 ms behind")));
 }
 
 TEST_F(GridReplicaTest, OutageOnOneMachineMakesTheRunInvalid) {
