@@ -28,7 +28,7 @@ Each change that was kept gave byte-identical simulator output, or for the estim
 | `-O3` for them, which unrolls the loops over three phases | Instructions -11%; with the former, simulator -5% | yes |
 | Higher inlining limits and `-fno-trapping-math` | Instructions -5%; simulator -2%; code +160 kB | no |
 | AVX2; no vectorization at all | Simulator 0%; +1% | no |
-| Each core's magnitudes and distorted phases computed once, and two copies of its reading removed | Instructions -12% | yes |
+| Each core's magnitudes and distorted phases computed once, and two copies of its reading removed | Instructions -12%; simulator -5% | yes |
 | Prefetching the monitors and the history's slot before a tick | Simulator -4.5%; real storm -2% | yes |
 | No zeroing of an unused 800-byte `std::optional`; no branch on the sign of noise | Together 1.5% of the profile; not timed alone | yes |
 | No local rule evaluation while a pickup is already covered | 1% of a storm's profile; within the noise | yes |

@@ -24,7 +24,7 @@ with the recorder's decoding and the grid): a factor of 4.8.
 | **Rounds:** all nodes run to a common end, one shortest path delay ahead, with their sends and trips buffered. One thread then forwards those in the order of the wake-ups | Chosen. The output is the same for any number of threads |
 | Record one round during the next | Not built. It needs a copy of each datagram, and would save about 15% of the elapsed time |
 
-Rounds changed the order of the draws once, so each seed has other jitter and losses than before. All 349 simulation tests passed unchanged.
+Rounds changed the order of the draws once, so each seed has other jitter and losses than before. All simulation tests passed unchanged.
 
 A node prefers one thread, and the others steal it if that one is late. The caller waits only for tasks that have started. A barrier
 would wait for every thread to get a core, 500 times a simulated second.
@@ -45,6 +45,7 @@ In the last run the VM's cores waited 46 s for the host's. A round ends only wit
 ## What stands in the way
 
 - The serial part is now over half of the critical path.
-- A scenario without `delay_ms` has paths of almost no delay, such as a master's to its own substation. It runs on one thread, in exact order.
-  So does any scenario while a decision trigger is armed. Both need a lookahead for each pair of nodes.
+- A scenario without `delay_ms` has paths of almost no delay, such as a master's to its own substation. Its rounds hold only
+  the nodes that wake at one instant, as substations do on a tick, which leaves half of the work on one thread. The same holds for any scenario while a decision trigger is armed.
+  More needs a lookahead for each pair of nodes.
 - Threads add about a third to the CPU time, so sweeps should use `--threads 1`.

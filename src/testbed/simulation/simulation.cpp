@@ -149,22 +149,25 @@ class Simulation final : private Testbed, private NodeEnvironment, private Rollo
     while (advance_queues(limit) < std::min(limit, next_event_)) {
       const auto [time, node] = schedule_.get_earliest();
       now_ = time;
-      // A trigger affects other nodes at once, and so needs the exact order.
-      if (detectors_.empty() && min_path_delay_ > Duration{}) {
-        run_round(std::min({limit, next_event_, time + min_path_delay_}));
-      } else {
+      if (may_fire_trigger(node)) {
         get_simulated_node(node).run_iteration(time, next_event_);
         update_schedule(node);
+        continue;
       }
+      // A trigger affects other nodes at once. Nodes that wake at one instant, as on a tick, are independent even then.
+      const Duration lookahead = std::max(detectors_.empty() ? min_path_delay_ : Duration{}, Duration{1});
+      run_round(std::min({limit, next_event_, time + lookahead}));
     }
     now_ = std::max(now_, std::min(limit, next_event_));
   }
+
+  bool may_fire_trigger(NodeId node) const { return !detectors_.empty() && get_node(plan_, node).is_master; }
 
   /// No datagram that a node has yet to send may arrive before `end`, so that the nodes are independent until then.
   void run_round(Timestamp end) {
     round_end_ = end;
     round_tasks_.clear();
-    while (schedule_.get_earliest().time < end) {
+    while (schedule_.get_earliest().time < end && !may_fire_trigger(schedule_.get_earliest().node)) {
       const NodeId node = schedule_.get_earliest().node;
       round_tasks_.push_back(get_task_index(node));
       schedule_.set_time(node, kNever);
