@@ -36,6 +36,10 @@ function createSection(title, ...children) {
   return createElement("section", {}, createElement("h2", {}, title), children);
 }
 
+function createButton(label, handleClick) {
+  return Object.assign(createElement("button", {}, label), {onclick: handleClick});
+}
+
 function createBadge(text, color) {
   return createElement("span", {class: `badge ${color}`}, text);
 }
@@ -53,8 +57,21 @@ function createLegend(entries) {
     entries.map(({label, color}) => [createElement("span", {class: color}, `\u25cf ${label}`), " "]));
 }
 
-/** `columns` holds {label, getValue(row), decimalCount, format}; a column with `decimalCount` is numeric. */
-function createTable(columns, rows) {
+const TEXT_COLLATOR = new Intl.Collator("en", {numeric: true});
+
+/** Returns a sorted copy of `rows`. `direction` is 1 or -1. An absent value counts as the largest. */
+function sortRows(rows, column, direction) {
+  const compareKeys = (first, second) => first === null || second === null ? (first === null) - (second === null) :
+    typeof first === "number" ? first - second : TEXT_COLLATOR.compare(first, second);
+  return rows.map((row) => [(column.getSortKey ?? column.getValue)(row) ?? null, row])
+    .sort(([first], [second]) => direction * compareKeys(first, second)).map(([, row]) => row);
+}
+
+/**
+ * `columns` holds {label, getValue(row), decimalCount, format, getSortKey(row)}; a column with `decimalCount` is numeric.
+ * With `order`, a click on a heading sorts the rows. It is an object, at first empty, that keeps the selected order.
+ */
+function createTable(columns, rows, order = null) {
   if (rows.length === 0) {
     return createElement("div", {class: "muted"}, "None.");
   }
@@ -63,17 +80,32 @@ function createTable(columns, rows) {
     columns.map((column) => createElement(tag, {class: isNumeric(column) ? "number" : ""}, getContent(column))));
   const body = createElement("tbody");
   const button = createElement("button");
+  let sortedRows = rows;
   button.onclick = () => {
-    for (const row of rows.slice(body.rows.length, body.rows.length + TABLE_PAGE_SIZE)) {
+    for (const row of sortedRows.slice(body.rows.length, body.rows.length + TABLE_PAGE_SIZE)) {
       body.append(createRow("td", (column) =>
         isNumeric(column) ? (column.format ?? formatNumber)(column.getValue(row), column.decimalCount) : column.getValue(row)));
     }
     button.textContent = `Show more (${formatNumber(rows.length - body.rows.length)} remain)`;
     button.hidden = body.rows.length === rows.length;
   };
-  button.onclick();
-  const head = createElement("thead", {}, createRow("th", (column) => column.label));
-  return createElement("div", {}, createElement("table", {}, head, body), button);
+  const showRows = () => {
+    if (order?.column) {
+      sortedRows = sortRows(rows, order.column, order.direction);
+      columns.forEach((column, index) => {
+        headings.cells[index].ariaSort = column !== order.column ? null : order.direction > 0 ? "ascending" : "descending";
+      });
+    }
+    body.replaceChildren();
+    button.onclick();
+  };
+  const selectOrder = (column) => {
+    Object.assign(order, {column, direction: order.column === column ? -order.direction : 1});
+    showRows();
+  };
+  const headings = createRow("th", (column) => order ? createButton(column.label, () => selectOrder(column)) : column.label);
+  showRows();
+  return createElement("div", {}, createElement("table", {}, createElement("thead", {}, headings), body), button);
 }
 
 function computeTicks([min, max], maxTickCount) {

@@ -32,6 +32,7 @@ function computeLineOffsets(lines) {
 
 /**
  * Draws substations as dots, witnesses as rings and masters as squares. Both callbacks may return a color class.
+ * A search also finds a substation by its `elementNames`.
  * `markers` holds {substation, color, title}; each is a diamond around its substation.
  */
 function createGridMap({substations, lines, masters},
@@ -40,7 +41,7 @@ function createGridMap({substations, lines, masters},
   const radius = Math.min(4, Math.max(1, 40 / Math.sqrt(substations.length)));
   const lineOffsets = computeLineOffsets(lines);
   const createShape = (tag, attributes, colorClass, area, title) => createSvg(tag,
-    {...attributes, ...(colorClass ? {class: colorClass} : {color: unknownAreas.includes(area) ? "gray" : getAreaColor(area)})},
+    {"data-names": title, ...attributes, ...(colorClass ? {class: colorClass} : {color: unknownAreas.includes(area) ? "gray" : getAreaColor(area)})},
     createSvg("title", {}, title));
   const createLine = (line) => {
     const ends = [...line.substations].sort().map((index) => points[index]);
@@ -58,15 +59,16 @@ function createGridMap({substations, lines, masters},
     return createShape("polygon", {points: `${x - size},${y} ${x},${y - size} ${x + size},${y} ${x},${y + size}`,
       fill: "none", stroke: "currentColor", "stroke-width": 2.5, "pointer-events": "all"}, color, null, title);
   };
-  const createSubstation = ({name, area}, index) => {
+  const createSubstation = ({name, area, elementNames = []}, index) => {
     const isWitness = witnesses.has(name);
     return createShape("circle", {cx: points[index].x, cy: points[index].y, r: radius + (isWitness ? 2 : 0), stroke: "currentColor",
-      "stroke-width": isWitness ? 1.8 : 1, fill: isWitness ? "var(--panel)" : "currentColor"},
+      "data-names": [name, ...elementNames].join("\n"), "stroke-width": isWitness ? 1.8 : 1, fill: isWitness ? "var(--panel)" : "currentColor"},
     null, area, `${name}, area ${area}${isWitness ? ", witness" : ""}`);
   };
   const createMaster = (master) => {
     const {x, y} = points[master.substation];
-    return createShape("rect", {x: x + radius, y: y - radius - 10, width: 10, height: 10, fill: "currentColor", stroke: "var(--text)"},
+    return createShape("rect", {x: x + radius, y: y - radius - 10, width: 10, height: 10, fill: "currentColor", stroke: "var(--text)",
+      style: `transform-origin: ${-radius}px ${radius + 10}px`},
       getMasterClass?.(master), master.area, master.name);
   };
   // Marked lines come last, so that no other line covers them.

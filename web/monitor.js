@@ -9,6 +9,8 @@ const HISTORY_PAGE_SIZE = 100;
 const STATE_COLORS = {protected: "good", degraded: "warning", unprotected: "bad", unknown: "bad"};
 const OUTCOME_COLORS = {on_time: "good", late: "bad", unconfirmed: "warning", refused: "secondary", cleared_by_main: "accent"};
 const STEP_COLORS = {last_required_frame: "muted", command_sent: "accent", decision_staged: "secondary", executed: "good"};
+// The health of a zone that an alarm of another name leaves unprotected.
+const ALARM_HEALTHS = {line_misaligned: "misaligned", clock_fault: "bad_clock", datagrams_rejected: "key_mismatch"};
 // In ascending priority.
 const ZONE_MARKS = {
   faulted: {label: "listed fault", color: "accent"},
@@ -28,6 +30,8 @@ let gridMap = null;
 let selectedDecisionId = null;
 // The target of a click that has begun.
 let pressedElement = null;
+// The table row under the pointer.
+let hoveredRow = null;
 
 const makeColumn = (label, key, decimalCount) =>
   ({label, decimalCount, getValue: (row) => Array.isArray(row[key]) ? formatList(row[key]) : row[key]});
@@ -42,6 +46,9 @@ function formatList(items, maxCount = 5) {
 async function fetchJson(path) {
   const response = await fetch(new URL(`api/v1/${path}`, location.origin + location.pathname),
     {signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS)});
+  if (response.status === 401) {
+    throw new Error("the access token is missing or wrong; reload the page to enter it");
+  }
   const body = await response.json();
   if (!response.ok) {
     throw new Error(body.error);
@@ -97,19 +104,26 @@ function getAgeElement(areaId) {
   return ageElements.get(areaId);
 }
 
-/** Rebuilds a panel only if `data` has changed, which keeps selections and tooltips, and never during a click in it. */
-function updatePanel(id, data, createContent) {
+/**
+ * Rebuilds a panel only if `data` has changed, which keeps selections and tooltips, and never during a click in it.
+ * Unless `isUrgent`, it also waits while the pointer is on one of the panel's rows, and says so.
+ */
+function updatePanel(id, data, createContent, isUrgent = false) {
   const serializedData = JSON.stringify(data);
-  if (shownPanelData.get(id) !== serializedData && !panels[id].contains(pressedElement)) {
+  const hasChanged = shownPanelData.get(id) !== serializedData;
+  const isHeld = !isUrgent && panels[id].contains(hoveredRow);
+  const rowTop = hoveredRow?.getBoundingClientRect().top;
+  panels[id].classList.toggle("held", hasChanged && isHeld);
+  if (hasChanged && !isHeld && !panels[id].contains(pressedElement)) {
     shownPanelData.set(id, serializedData);
     const wasOpen = panels[id].querySelector("details[open]") !== null;
     panels[id].replaceChildren(createElement("div", {}, createContent(data)));
     panels[id].querySelector("details")?.toggleAttribute("open", wasOpen);
   }
-}
-
-function createButton(label, handleClick) {
-  return Object.assign(createElement("button", {}, label), {onclick: handleClick});
+  // A panel above the row may have changed its height.
+  if (hoveredRow?.isConnected) {
+    scrollBy(0, hoveredRow.getBoundingClientRect().top - rowTop);
+  }
 }
 
 function createSummaryTiles(areas) {
@@ -260,6 +274,28 @@ function createDecisionTable(history) {
   ];
 }
 
+/** Amperes are known once the substation's recording has reached a master, and never in a log of release 0.6.0. */
+function formatCurrent(currentPu, baseCurrentA) {
+  return baseCurrentA ? `${formatNumber(currentPu * baseCurrentA)} A` : `${formatNumber(currentPu, 2)} pu`;
+}
+
+/** Shows what the fault rule saw. */
+function createEvidence({frames = [], rule = [], breakers = []}) {
+  const createPhaseColumn = (phase) => ({label: `I${phase.toUpperCase()}`, getValue: (frame) => createElement("span", {class: "name"},
+    `${formatCurrent(frame[`i${phase}_pu`], frame.base_current_a)} \u2220${frame[`i${phase}_degrees`]}\u00b0`)});
+  // The ends of a transformer have different base currents, so its differential stays in per unit.
+  const baseCurrents = new Set(frames.map((frame) => frame.base_current_a));
+  const createCurrentColumn = (label, key) =>
+    ({label, getValue: (row) => formatCurrent(row[key], baseCurrents.size === 1 ? frames[0].base_current_a : null)});
+  return createElement("div", {id: "evidence"},
+    breakers.length > 0 ? createElement("p", {}, `Breakers: ${breakers.join(", ")}`) : null,
+    frames.length > 0 ? createTable([makeColumn("Terminal", "terminal"), makeColumn("Direction", "direction"),
+      ...["a", "b", "c"].map(createPhaseColumn)], frames) : null,
+    rule.length > 0 ? createTable([makeColumn("Differential", "element"), createCurrentColumn("Operate", "operate_pu"),
+      createCurrentColumn("Threshold", "threshold_pu"), createCurrentColumn("Restraint", "restraint_pu"),
+      {label: "", getValue: (row) => row.operates ? createBadge("operates", "bad") : null}], rule) : null);
+}
+
 function createTimeline({decision, isSelected, isLatest}) {
   const lastOffset = Math.max(1, ...decision.timeline.map((step) => step.offset_ms));
   const createBar = (step) => createElement("div", {class: STEP_COLORS[step.step] ?? "bad", title: step.detail,
@@ -270,6 +306,7 @@ function createTimeline({decision, isSelected, isLatest}) {
       ` at ${decision.time} `,
       createBadge(decision.outcome, getOutcomeColor(decision.outcome)), " ", decision.reason, " ", formatList(decision.missing_substations)),
     createElement("div", {class: "muted"}, `wabp explain ${decision.id}`),
+    createEvidence(decision),
     createTable([makeColumn("Node", "node"), makeColumn("Step", "step"), makeColumn("ms", "offset_ms", 3),
       {label: "From the window's start", getValue: createBar}], decision.timeline),
     isSelected ? createElement("p", {}, createButton("Show the newest listed fault", () => selectDecision(null))) : null,
@@ -304,24 +341,44 @@ const refreshMap = makeExclusive(async ({map_id: mapId = null}) => {
 
 /** An area whose masters do not answer must not look as if it had no rows. */
 function updateAreaPanel(id, areas, rows, labels) {
-  const columns = labels.map((label) => makeColumn(label, label.toLowerCase()));
+  const columns = labels.map((label) => makeColumn(label, label.toLowerCase().replace(" ", "_")));
   const unknownAreas = findUnknownAreas(areas);
   updatePanel(id, {rows, unknownAreas}, () => [
     unknownAreas.length > 0 ? createBadge(`unknown for area ${formatList(unknownAreas)}`, "bad") : null,
     rows.length > 0 || unknownAreas.length === 0 ? createTable(columns, rows) : null,
-  ]);
+  ], unknownAreas.length > 0);
+}
+
+/** Returns what `wabp status` lists as the cause of `alarm`, where that is not the reporting node itself. */
+function listFailedParts(area, alarm) {
+  const listZones = (isCause) => area.unprotected_zones.filter(isCause).map((row) => row.zone);
+  switch (alarm) {
+    case "substation_unreachable":
+      return (area.unreachable_substations ?? []).map(({name, from}) => `${name} (from ${from.join(" and ")})`);
+    case "witness_unreachable":
+      return area.witnesses.filter((witness) => !witness.reachable).map((witness) => witness.name);
+    case "standby_unavailable":
+      return area.standby_fit === false ? [area.standby] : [];
+    case "bad_measurement":
+      return [...(area.failed_cores ?? []).map(({terminal, core, zone}) => `CT core ${core} of ${terminal} (${zone})`),
+        ...listZones((row) => row.health === "bad_quality")];
+    default:
+      return listZones((row) => row.inhibition === alarm || row.health === (ALARM_HEALTHS[alarm] ?? alarm));
+  }
 }
 
 function showAreas(areas) {
   updatePanel("tiles", areas, createSummaryTiles);
-  updatePanel("areas", areas, createAreaTable);
+  updatePanel("areas", areas, createAreaTable, true);
   for (const area of areaFeed.answer.areas) {
     const element = getAgeElement(area.area);
     element.textContent = formatAge(getAreaAgeMs(area));
     element.dateTime = area.age_ms === null ? "" : new Date(Date.parse(areaFeed.answer.time) - (area.age_ms ?? 0)).toISOString();
   }
-  const errors = collectRows(areas, "errors").map(({area, name}) => ({area, alarm: "no HTTP answer", nodes: [name]}));
-  updateAreaPanel("alarms", areas, [...errors, ...collectRows(areas, "alarms")], ["Area", "Alarm", "Nodes"]);
+  const errors = collectRows(areas, "errors").map(({area, name, error, running}) =>
+    ({area, alarm: running ? "HTTP request refused" : "no HTTP answer", nodes: [name], failed_part: error}));
+  const alarms = areas.flatMap((area) => area.alarms.map((row) => ({area: area.area, ...row, failed_part: listFailedParts(area, row.alarm)})));
+  updateAreaPanel("alarms", areas, [...errors, ...alarms], ["Area", "Alarm", "Nodes", "Failed part"]);
   updateAreaPanel("zones", areas, collectRows(areas, "unprotected_zones"), ["Zone", "Health", "Inhibition", "Substations"]);
   updateAreaPanel("orders", areas, collectRows(areas, "active_orders"), ["Area", "Action", "Scope", "Target", "Operator", "Reason"]);
 }
@@ -333,6 +390,11 @@ function describeStaleness(feed) {
   }
   return (feed.answer === null ? "No data" : `Out of date: the last answer is ${formatAge(feed.getAgeMs())} old`) +
     (feed.error === null ? "" : ` (${feed.error})`);
+}
+
+function describeSilence(areas) {
+  const refusal = collectRows(areas, "errors").find((row) => row.running);
+  return refusal ? `${refusal.name} refuses the request: ${refusal.error}` : "No master answers";
 }
 
 function createConnectionStatus({staleness, time, reloadError}) {
@@ -347,7 +409,7 @@ function renderPage() {
   const areas = areaFeed.answer === null ? [] : getCurrentAreas();
   const unknownAreas = findUnknownAreas(areas);
   const isAnyAreaKnown = areas.length === 0 || unknownAreas.length < areas.length;
-  updatePanel("connection", {staleness: describeStaleness(areaFeed) ?? (isAnyAreaKnown ? null : "No master answers"),
+  updatePanel("connection", {staleness: describeStaleness(areaFeed) ?? (isAnyAreaKnown ? null : describeSilence(areas)),
     time: areaFeed.answer?.time,
     reloadError: areaFeed.answer?.reload_error}, createConnectionStatus);
   updatePanel("history-age", describeStaleness(historyFeed) ??
@@ -393,6 +455,8 @@ setInterval(renderPage, RENDER_INTERVAL_MS);
 // A hidden page's timers are throttled.
 document.addEventListener("visibilitychange", renderPage);
 document.addEventListener("pointerdown", ({button, target}) => { pressedElement = button === 0 ? target : null; });
+document.addEventListener("pointerover", ({target}) => { hoveredRow = target.closest("tbody tr"); });
+document.addEventListener("pointerout", () => { hoveredRow = null; });
 // The click follows pointerup at once, and a release outside the window may go unnoticed.
 for (const type of ["pointerup", "pointercancel", "blur"]) {
   window.addEventListener(type, () => setTimeout(() => { pressedElement = null; }));

@@ -5,6 +5,9 @@ plan.areas.forEach((area, index) => {
   area.index = index;
   area.substations.forEach((substation) => { sites[substation].area = area.id; });
 });
+for (const {name, substation} of plan.bus_zones) {
+  (sites[substation].elementNames ??= []).push(name);
+}
 const links = plan.links.map((link, index) => ({...link, load_percent: plan.link_loads_percent[index]}))
   .sort((first, second) => second.load_percent - first.load_percent);
 
@@ -46,14 +49,15 @@ function createMapSection() {
   })));
   const witnesses = new Set(plan.areas.flatMap((area) => area.witnesses.map((index) => sites[index].name)));
   const createPanel = (lines, getLineClass, legend) => createElement("div", {style: "flex: 1 1 480px"},
-    createLegend(legend), createGridMap({substations: sites, lines, masters}, {getLineClass, witnesses}));
+    createLegend(legend), addMapNavigation(createGridMap({substations: sites, lines, masters}, {getLineClass, witnesses})));
   const limit = plan.constraints.max_link_load_percent;
   const loadClasses = [{threshold: limit, color: "bad"}, {threshold: limit / 5, color: "warning"}];
   const linkLines = links.map((link) =>
     ({...link, name: `${link.name}: ${formatNumber(link.load_percent, 1)}%`, substations: link.sites}));
   return createSection("Map",
     createElement("p", {class: "muted"},
-      "Each color is an area. Squares are masters and rings are witnesses. Point at an element to see its name."),
+      "Each color is an area. Squares are masters and rings are witnesses. Point at an element to see its name. " +
+      "Drag to move a map, and zoom with Ctrl and the wheel."),
     createElement("div", {style: "display: flex; flex-wrap: wrap; gap: 16px"},
       createPanel(plan.lines, (line) => line.is_tie ? "muted" : null, [{label: "Power lines: tie line", color: "muted"}]),
       createPanel(linkLines, (link) => loadClasses.find(({threshold}) => link.load_percent > threshold)?.color,
@@ -72,11 +76,11 @@ function createAreaSection() {
     {label: "Owned tie lines", getValue: (area) => area.tie_line_count, decimalCount: 0},
     {label: "Masters apart, km", getValue: (area) => getDistance(area.masters), decimalCount: 0},
     {label: "Worst path, ms", getValue: (area) => summary.area_worst_path_delays_ms[area.index], decimalCount: 2},
-  ], plan.areas));
+  ], plan.areas, {}));
 }
 
 function createZoneSection() {
-  const createLatencyColumn = (label, key) => ({label, getValue: (zone) => {
+  const createLatencyColumn = (label, key) => ({label, getSortKey: (zone) => zone[key], getValue: (zone) => {
     const text = zone[key] === null ? "no path" : formatNumber(zone[key], 2);
     return (zone[key] ?? Infinity) > plan.areas[zone.area].deadline_ms ? createBadge(text, "bad") : text;
   }});
@@ -94,13 +98,15 @@ function createZoneSection() {
   if (zones.some((zone) => zone.breakers)) {
     columns.push({label: "Breakers", getValue: (zone) => zone.breakers?.join(", ") ?? "one at each terminal"});
   }
-  const table = createElement("div", {}, createTable(columns, zones));
+  const order = {};
+  const table = createElement("div", {id: "zones"}, createTable(columns, zones, order));
   const filter = createElement("input", {type: "search", placeholder: "Filter by name", "aria-label": "Filter by name"});
   filter.oninput = () => table.replaceChildren(
-    createTable(columns, zones.filter((zone) => zone.name.toLowerCase().includes(filter.value.toLowerCase()))));
+    createTable(columns, zones.filter((zone) => zone.name.toLowerCase().includes(filter.value.toLowerCase())), order));
   return createSection("Predicted latency of each zone, worst first",
     createElement("p", {class: "muted"},
-      "Milliseconds from the last required frame to the last breaker, without jitter or loss. Late values are red."),
+      "Milliseconds from the last required frame to the last breaker, without jitter or loss. Late values are red. " +
+      "Click a heading to sort."),
     filter, createScrollPane(table));
 }
 
@@ -117,7 +123,7 @@ function createLinkSection() {
     {label: "Delay, ms", getValue: (link) => link.delay_ms, decimalCount: 2},
     {label: "Bandwidth, Mbit/s", getValue: (link) => link.bandwidth_mbit_s, decimalCount: 0},
     {label: "Load, %", getValue: (link) => link.load_percent, decimalCount: 1},
-  ], links)));
+  ], links, {})));
 }
 
 function createComparisonSection() {

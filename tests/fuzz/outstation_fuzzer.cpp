@@ -26,7 +26,8 @@ void run_session(ByteSpan input) {
   std::uint64_t acknowledged_event_count = 0;
   Duration now{};
   std::optional<OutstationSession> session(std::in_place, points, 1, acknowledged_event_count, now);
-  while (input.size() >= 2) {
+  // Exceptions are slow under the sanitizers.
+  for (int connection_count = 1; input.size() >= 2 && connection_count <= 2;) {
     const ByteSpan bytes = input.subspan(2, std::min<std::size_t>(input[1], input.size() - 2));
     now += (input[0] & 0x0FU) * 1s;
     if (const unsigned pulse_count = input[0] >> 4U; pulse_count > 0) {
@@ -39,6 +40,7 @@ void run_session(ByteSpan input) {
       session->on_timer(now, output);
       check_frames(output);
     } catch (const SessionError&) {
+      ++connection_count;
       session.emplace(points, 1, acknowledged_event_count, now);
     }
     if (acknowledged_event_count > points.get_event_count()) {

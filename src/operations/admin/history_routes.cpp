@@ -43,13 +43,11 @@ HttpResponse list_decisions(const HistorySourceProvider& get_sources, const Http
 
 HttpResponse explain_decision(const HistorySourceProvider& get_sources, HttpRequest request) {
   const Window window = parse_decision_id(request.parameters["id"]);
-  const auto [history, fault] = search_fault(get_sources, window);
+  auto [history, fault] = search_fault(get_sources, window);
   if (!fault) {
     return make_error_response(HttpStatus::not_found, describe_missing_fault(history, window));
   }
-  OrderedJson explanation = explain_fault(*fault);
-  explanation.update(describe_completeness(history));
-  return make_json_response(explanation);
+  return make_json_response(explain_fault(history, *fault));
 }
 
 }  // namespace

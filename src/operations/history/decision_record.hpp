@@ -23,4 +23,8 @@ OrderedJson make_timeline(const FaultHistory& fault);
 /// Returns the summary with the timeline, the evidence and the values of the fault rule.
 OrderedJson explain_fault(const FaultHistory& fault);
 
+/// The same for a fault of `history`, with describe_completeness(), and each frame's `base_current_a` if a recording
+/// has it.
+OrderedJson explain_fault(MergedHistory& history, const FaultHistory& fault);
+
 }  // namespace wabp

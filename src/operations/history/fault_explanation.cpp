@@ -1,6 +1,8 @@
 #include <fmt/format.h>
 
+#include "common/core/terminal_ratings.hpp"
 #include "operations/history/decision_record.hpp"
+#include "operations/history/entry_range.hpp"
 #include "operations/history/frame_traces.hpp"
 #include "operations/history/record_values.hpp"
 #include "operations/history/text_formats.hpp"
@@ -181,6 +183,23 @@ OrderedJson explain_fault(const FaultHistory& fault) {
   if (zone != nullptr && fault.decision_copy_count == 0) {
     add_traced_evidence(fault, *zone, explanation);
   }
+  return explanation;
+}
+
+OrderedJson explain_fault(MergedHistory& history, const FaultHistory& fault) {
+  std::map<std::string, OrderedJson> base_currents_a;
+  for (const HistorySource& source : history.get_readable_sources()) {
+    const Tick start = fault.window.start;
+    for (const RecordingEntry& entry :
+         read_entry_range(source, std::max(start - kMaxRecordingLength, Tick{}), start).get_entries<RecordingEntry>()) {
+      base_currents_a[fault.catalog->get_terminal_name(entry.terminal)] = get_base_current_a(entry.base_volts / 1000.0);
+    }
+  }
+  OrderedJson explanation = explain_fault(fault);
+  for (OrderedJson& frame : explanation["frames"]) {
+    frame["base_current_a"] = base_currents_a[frame["terminal"]];
+  }
+  explanation.update(describe_completeness(history));
   return explanation;
 }
 

@@ -50,6 +50,7 @@ TEST_F(Operation, OrdersTakeEffectOnARunningAreaAndAreAudited) {
   run_program({"wabp", "explain", trip["id"], get_path("run"), "--report", get_path("trip")});
   EXPECT_THAT(directory.read_file("trip.cfg"), HasSubstr("IA magnitude,,,A,"));
   EXPECT_THAT(directory.read_file("trip.csv"), HasSubstr("breaker_opened"));
+  EXPECT_GT(query_run({"explain", trip["id"]})["frames"][0]["base_current_a"], 100);
   run_program({"wabp", "explain", trip["id"], get_path("run"), "--comtrade", get_path("record")});
   EXPECT_THAT(directory.read_file("record.cfg"), HasSubstr("VC,,,kV,"));
 

@@ -48,6 +48,15 @@ class WebDriver {
     return post_command("/execute/sync", {{"script", script}, {"args", nlohmann::json::array()}});
   }
 
+  /// Moves the mouse to the center of the first element that matches `selector`.
+  void move_pointer(const std::string& selector) {
+    const nlohmann::json element = run_script(fmt::format(
+        "const element = document.querySelector('{}'); element.scrollIntoView({{block: 'center'}}); return element",
+        selector));
+    const nlohmann::json move = {{"type", "pointerMove"}, {"origin", element}, {"x", 0}, {"y", 0}};
+    post_command("/actions", {{"actions", {{{"type", "pointer"}, {"id", "mouse"}, {"actions", {move}}}}}});
+  }
+
   void wait_for_text(const std::string& selector, const testing::Matcher<std::string>& matcher) {
     std::string text;
     const std::string script = fmt::format(

@@ -24,6 +24,7 @@ class ScriptedPage : public testing::Test {
     });
     server_.Get("/api/v1/(.*)", [this](const httplib::Request& request, httplib::Response& response) {
       const std::scoped_lock lock(mutex_);
+      response.status = status;
       response.set_content(make_answer(request).dump(), "application/json");
     });
     const int port = server_.bind_to_any_port("127.0.0.1");
@@ -52,16 +53,18 @@ class ScriptedPage : public testing::Test {
     history_.update(members);
   }
 
-  void add_row(int time_ms, const std::string& zone, const std::string& outcome) {
+  void add_row(int time_ms, const std::string& zone, const std::string& outcome, const json& members = json::object()) {
     const std::scoped_lock lock(mutex_);
-    rows_.emplace(time_ms, json{{"id", fmt::format("{}-1-{}", zone, time_ms)},
-                                {"time", fmt::format("1970-01-01T00:00:00.{:03}Z", time_ms)},
-                                {"zone", zone},
-                                {"outcome", outcome},
-                                {"reason", "missing_frames"},
-                                {"latency_ms", nullptr},
-                                {"missing_substations", {"Farrow"}},
-                                {"timeline", json::array()}});
+    rows_
+        .emplace(time_ms, json{{"id", fmt::format("{}-1-{}", zone, time_ms)},
+                               {"time", fmt::format("1970-01-01T00:00:00.{:03}Z", time_ms)},
+                               {"zone", zone},
+                               {"outcome", outcome},
+                               {"reason", "missing_frames"},
+                               {"latency_ms", nullptr},
+                               {"missing_substations", {"Farrow"}},
+                               {"timeline", json::array()}})
+        ->second.update(members);
   }
 
   void click_element(const std::string& selector) {
@@ -69,6 +72,7 @@ class ScriptedPage : public testing::Test {
   }
 
   std::optional<WebDriver> browser;
+  std::atomic<int> status = 200;
 
  private:
   json make_answer(const httplib::Request& request) const {
@@ -148,6 +152,53 @@ TEST_F(ScriptedPage, ARefreshDuringAClickKeepsTheLink) {
   browser->wait_for_text("#decisions", HasSubstr("second"));
   click_element("#timeline p button");
   browser->wait_for_text("#timeline", HasSubstr("Latest fault: second"));
+}
+
+TEST_F(ScriptedPage, ATripShowsItsEvidenceInAmperesOnceTheBaseIsKnown) {
+  json evidence = json::parse(R"({"breakers": ["<b>A</b>/1", "B/2"],
+      "frames": [{"terminal": "A/1", "direction": "forward", "base_current_a": null, "ia_pu": 10, "ia_degrees": -80,
+                  "ib_pu": 1, "ib_degrees": 0, "ic_pu": 1, "ic_degrees": 0}],
+      "rule": [{"element": "phase_a", "operate_pu": 9, "restraint_pu": 10, "threshold_pu": 3, "operates": true}]})");
+  add_row(1, "first", "on_time", evidence);
+  browser->wait_for_text("#evidence", HasSubstr("A/1 forward 10.00 pu"));
+  evidence["frames"][0]["base_current_a"] = 251;
+  add_row(2, "second", "on_time", evidence);
+  browser->wait_for_text("#evidence", AllOf(HasSubstr("Breakers: <b>A</b>/1, B/2"), HasSubstr("A/1 forward 2,510 A"),
+                                            HasSubstr("phase_a 2,259 A 753 A 2,510 A operates")));
+}
+
+TEST_F(ScriptedPage, RowsHoldStillUnderThePointer) {
+  const std::string read_top = "return Math.round(document.querySelector('#decisions a').getBoundingClientRect().top)";
+  add_row(1, "first", "on_time");
+  browser->wait_for_text("#timeline", HasSubstr("Latest fault: first"));
+  browser->move_pointer("#decisions a");
+  const int top = browser->run_script(read_top);
+  add_row(2, "second", "on_time");
+  update_history({{"gaps", {{{"from", "10:02"}, {"until", "10:03"}, {"substations", {"Calder"}}}}}});
+  update_area({{"alarms", json(5, {{"alarm", "disk_low"}, {"nodes", {"Calder"}}})}});
+  browser->wait_for_text("#timeline", HasSubstr("Latest fault: second"));
+  browser->wait_for_text("#alarms", HasSubstr("disk_low"));
+  browser->wait_for_text("#decisions.held", AllOf(HasSubstr("first"), Not(HasSubstr("second"))));
+  EXPECT_NEAR(browser->run_script(read_top).get<int>(), top, 1);
+  browser->move_pointer("h1");
+  browser->wait_for_text("#decisions:not(.held)", HasSubstr("second"));
+}
+
+TEST_F(ScriptedPage, AlarmsNameTheFailedPartAndAWrongTokenSaysSo) {
+  update_area(json::parse(R"({"witnesses": [{"name": "Elstow", "reachable": false}],
+      "unreachable_substations": [{"name": "Calder", "from": ["primary"]}],
+      "failed_cores": [{"terminal": "Farrow/3", "core": 2, "zone": "FG"}],
+      "unprotected_zones": [{"zone": "AB", "health": "misaligned", "substations": []}],
+      "alarms": [{"alarm": "substation_unreachable", "nodes": ["primary"]}, {"alarm": "bad_measurement", "nodes": ["Farrow"]},
+                 {"alarm": "witness_unreachable", "nodes": ["primary"]}, {"alarm": "line_misaligned", "nodes": ["primary"]}]})"));
+  browser->wait_for_text(
+      "#alarms", AllOf(HasSubstr("primary Calder (from primary)"), HasSubstr("CT core 2 of Farrow/3 (FG)"),
+                       HasSubstr("witness_unreachable primary Elstow"), HasSubstr("line_misaligned primary AB")));
+  update_area({{"state", "unknown"}, {"errors", {{{"name", "primary"}, {"error", "wrong token"}, {"running", true}}}}});
+  browser->wait_for_text("#connection", HasSubstr("primary refuses the request: wrong token"));
+  browser->wait_for_text("#alarms", HasSubstr("HTTP request refused primary wrong token"));
+  status = 401;
+  browser->wait_for_text("#connection", HasSubstr("the access token is missing or wrong"));
 }
 
 TEST_F(ScriptedPage, MapMarksARenamedBlockedZoneOnlyOfItsOwnPlan) {

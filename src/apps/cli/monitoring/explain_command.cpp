@@ -91,15 +91,14 @@ ExitStatus print_explanation(const ExplainOptions& options) {
   const Window window = parse_decision_id(options.id);
   const MasterClients masters =
       find_masters(options.path, options.needs_event() ? std::nullopt : std::optional(window.zone));
-  const auto [history, fault] =
+  auto [history, fault] =
       search_fault([&](std::optional<ZoneId> zone) { return get_history_sources(masters, zone); }, window);
   print_history_warnings(history);
   if (!fault) {
     throw InputError(describe_missing_fault(history, window));
   }
   if (!options.is_csv) {
-    OrderedJson explanation = explain_fault(*fault);
-    explanation.update(describe_completeness(history));
+    const OrderedJson explanation = explain_fault(history, *fault);
     fmt::print("{}", options.is_json ? format_json(explanation, 2) + "\n" : format_explanation(explanation));
   }
   if (options.needs_event()) {

@@ -16,6 +16,7 @@ namespace {
 
 constexpr std::string_view kPlanScript =
 #include "grid_map.js.inc"
+#include "map_navigation.js.inc"
 #include "plan_report.js.inc"
     ;
 
@@ -27,6 +28,13 @@ OrderedJson encode_page_data(const Plan& plan, const OrderedJson& results) {
     lines.push_back({{"name", branch.name},
                      {"substations", get_branch_substations(plan.grid, branch)},
                      {"is_tie", is_tie_line(plan, index)}});
+  }
+  OrderedJson bus_zones = OrderedJson::array();
+  for (const ZoneConfig& zone : plan.zones) {
+    if (zone.kind == ZoneKind::bus && !zone.terminals.empty()) {
+      bus_zones.push_back(
+          {{"name", zone.name}, {"substation", get_node(plan, zone.terminals[0].substation).substation}});
+    }
   }
   OrderedJson areas = OrderedJson::array();
   for (const AreaLayout& layout : get_area_layouts(plan)) {
@@ -45,6 +53,7 @@ OrderedJson encode_page_data(const Plan& plan, const OrderedJson& results) {
           {"substations", encode_json(plan.grid.substations)},
           {"repeaters", encode_json(graph.repeaters)},
           {"lines", lines},
+          {"bus_zones", bus_zones},
           {"links", encode_json(graph.links)},
           {"link_loads_percent", compute_link_loads_percent(plan)},
           {"areas", areas},
