@@ -64,6 +64,8 @@ TEST_F(ReleasedFilesTest, QueriesGiveTheReleasedAnswers) {
   expect_same_values(query_run({"audit"}), read_json("expected/audit.json"));
   for (const nlohmann::json& explanation : read_json("expected/explanations.json")) {
     expect_same_values(query_run({"explain", explanation["id"]}), explanation);
+    run_program({"wabp", "explain", explanation["id"], get_path("run"), "--csv"});
+    EXPECT_THAT(read_output(), testing::HasSubstr(explanation["id"].dump()));
   }
 }
 
