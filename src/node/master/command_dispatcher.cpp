@@ -18,6 +18,7 @@ constexpr Duration kMinRetransmitInterval = 100us;
 constexpr int kTimelyCopyCount = 10;
 /// Beyond this backlog, the copies of one command would delay the decisions on other faults.
 constexpr Duration kMaxBacklogForEarlyCopies = 500us;
+constexpr int kMaxBackoffFactor = 8;
 /// How long a rolling upgrade is assumed to continue after a substation's fault rule has rejected a command.
 constexpr Duration kMixedRulesHoldTime = 24h;
 /// Covers jitter and processing.
@@ -31,7 +32,7 @@ bool CommandDispatcher::Target::has_final_result() const {
 }
 
 void CommandDispatcher::OpenDecision::set_command_evidence(const Evidence& command_evidence, const BlockStore& blocks) {
-  content.evidence_tick = command_evidence.tick;
+  examined_tick = content.evidence_tick = command_evidence.tick;
   lacks_persistence = is_branch_kind(zone->kind) && !is_differential_persistent(zone->settings, command_evidence);
   for (Target& target : targets) {
     target.remote_blocks.clear();
@@ -125,9 +126,9 @@ CommandDispatcher::OpenDecision& CommandDispatcher::open_decision(const ZoneConf
   return decision;
 }
 
-bool CommandDispatcher::find_newer_evidence(const OpenDecision& decision, Evidence& evidence) const {
+bool CommandDispatcher::find_newer_evidence(const OpenDecision& decision, Tick tick, Evidence& evidence) const {
   const ProvenDecision& content = decision.content;
-  return engine_.find_newer_evidence(*decision.zone, content.decision.window, content.evidence_tick, evidence) &&
+  return engine_.find_newer_evidence(*decision.zone, content.decision.window, tick, evidence) &&
          std::ranges::equal(as_span(content.decision.breakers), select_breakers(*decision.zone, evidence), {}, {},
                             &ZoneTerminal::terminal);
 }
@@ -135,7 +136,7 @@ bool CommandDispatcher::find_newer_evidence(const OpenDecision& decision, Eviden
 void CommandDispatcher::refresh_evidence(OpenDecision& decision, Timestamp now) const {
   const ProvenDecision& content = decision.content;
   Evidence evidence;
-  if (!find_newer_evidence(decision, evidence)) {
+  if (!find_newer_evidence(decision, content.evidence_tick, evidence)) {
     return;
   }
   decision.set_command_evidence(evidence, blocks_);
@@ -150,8 +151,12 @@ void CommandDispatcher::refresh_evidence(OpenDecision& decision, Timestamp now) 
 }
 
 void CommandDispatcher::add_persistence(OpenDecision& decision, Timestamp now) const {
-  if (Evidence evidence;
-      find_newer_evidence(decision, evidence) && is_differential_persistent(decision.zone->settings, evidence)) {
+  Evidence evidence;
+  if (!find_newer_evidence(decision, decision.examined_tick, evidence)) {
+    return;
+  }
+  decision.examined_tick = evidence.tick;
+  if (is_differential_persistent(decision.zone->settings, evidence)) {
     decision.set_command_evidence(evidence, blocks_);
     for (Target& target : decision.targets) {
       target.next_send_at = now;
@@ -159,12 +164,18 @@ void CommandDispatcher::add_persistence(OpenDecision& decision, Timestamp now) c
   }
 }
 
+Duration CommandDispatcher::get_backoff_interval(Timestamp first_sent_at, Timestamp deadline, Timestamp now) const {
+  const Duration doubling_interval = has_backlog_ ? now - first_sent_at : now - deadline;
+  return std::clamp(doubling_interval, config_.area.timing.retransmit_interval,
+                    kMaxBackoffFactor * config_.area.timing.retransmit_interval);
+}
+
 Duration CommandDispatcher::get_retransmit_interval(const Target& target, Timestamp deadline, Timestamp now) const {
   const Duration longest_interval = config_.area.timing.retransmit_interval;
   const std::optional<Duration> path_delay = links_.find_path_delay(target.substation, now);
   const Timestamp last_timely_send = deadline - path_delay.value_or(Duration{});
   if (has_backlog_ || now > last_timely_send) {
-    return longest_interval;
+    return get_backoff_interval(target.first_sent_at, deadline, now);
   }
   // The copies for an unheard target take a detour, whose slack is unknown.
   if (!path_delay) {
@@ -275,7 +286,8 @@ void CommandDispatcher::forward_evidence(OpenDecision& decision, Timestamp now) 
   if (now < decision.next_forward_at || now >= decision.close_at) {
     return;
   }
-  decision.next_forward_at = now + config_.area.timing.retransmit_interval;
+  const Timestamp deadline = decision.content.deadline;
+  decision.next_forward_at = now + get_backoff_interval(deadline - config_.area.timing.command_deadline, deadline, now);
   ForwardedEvidence message{.tick = decision.forwarded_tick};
   for (const RecordBlock& block : decision.forwarded_blocks) {
     if (!try_add_block(message, block)) {

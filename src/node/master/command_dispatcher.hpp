@@ -76,6 +76,8 @@ class CommandDispatcher {
     bool was_always_holder = true;
     /// A target whose own measurements do not satisfy its interlock needs evidence of a persistent differential.
     bool lacks_persistence = false;
+    /// The latest tick that was examined for it.
+    Tick examined_tick;
 
     void set_command_evidence(const Evidence& command_evidence, const BlockStore& blocks);
     Outcome get_outcome() const;
@@ -84,12 +86,14 @@ class CommandDispatcher {
   Role get_role(Timestamp now) const;
   OpenDecision& open_decision(const ZoneConfig& zone, const Window& window, const Evidence& evidence,
                               Timestamp evidence_at);
-  /// Returns false unless a later tick trips the same window and breakers.
-  bool find_newer_evidence(const OpenDecision& decision, Evidence& evidence) const;
+  /// Returns false unless a tick after `tick` trips the same window and breakers.
+  bool find_newer_evidence(const OpenDecision& decision, Tick tick, Evidence& evidence) const;
   /// Makes further commands rest on the latest tick that trips. The window and the deadline stay.
   void refresh_evidence(OpenDecision& decision, Timestamp now) const;
   /// The same, once that tick shows a persistent differential.
   void add_persistence(OpenDecision& decision, Timestamp now) const;
+  /// Doubles after the deadline, and during a backlog, whose copies would otherwise keep the master saturated.
+  Duration get_backoff_interval(Timestamp first_sent_at, Timestamp deadline, Timestamp now) const;
   Duration get_retransmit_interval(const Target& target, Timestamp deadline, Timestamp now) const;
   Timestamp send_copy(const Target& target, const Message& message, Timestamp now);
   /// Sends to the targets that are due. Returns the time after the last direct send.

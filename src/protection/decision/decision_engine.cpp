@@ -116,7 +116,8 @@ void DecisionEngine::add_zone(const ZoneConfig& zone, const WindowTracker& track
 
 void DecisionEngine::on_skipped_records(NodeId source, TerminalId terminal, Tick tick, std::uint32_t age_mask,
                                         Timestamp received_at) {
-  if (const std::optional<std::uint32_t> index = store_.find_index(terminal, source)) {
+  const std::optional<std::uint32_t> index = store_.find_index(terminal, source);
+  if (index && is_plausible_tick(tick, received_at)) {
     store_.add_skipped_records(*index, tick, age_mask, received_at);
   }
 }
@@ -227,14 +228,13 @@ Timestamp DecisionEngine::find_evidence_time(const Zone& zone, const Window& win
   const auto get_complete_time = [&](Tick record_tick) {
     Timestamp time;
     for (const std::uint32_t index : zone.terminal_indexes) {
-      time = std::max(time, store_.find_first_receive_time(index, record_tick));
+      time = std::max(time, store_.get_receive_time(index, record_tick));
     }
     return time;
   };
   Timestamp evidence_at = get_complete_time(tick);
-  for (Tick earlier = tick - 1ms; earlier >= std::max(window.start, tick - kMaxCompleteTickGap) &&
-                                  std::ranges::count(as_span(find_zone_records(zone, earlier)), nullptr) > 0;
-       earlier -= 1ms) {
+  for (Tick earlier = tick - 1ms;
+       earlier >= std::max(window.start, tick - kMaxCompleteTickGap) && !is_complete(zone, earlier); earlier -= 1ms) {
     evidence_at = std::min(evidence_at, get_complete_time(earlier));
   }
   return evidence_at;
@@ -455,13 +455,18 @@ std::optional<ZoneImpairment> DecisionEngine::get_zone_impairment(std::size_t zo
   return degraded.substations.empty() ? std::nullopt : std::optional(degraded);
 }
 
+bool DecisionEngine::is_complete(const Zone& zone, Tick tick) const {
+  return std::all_of(zone.terminal_indexes.begin(), zone.terminal_indexes.end(),
+                     [&](std::uint32_t index) { return store_.find_record(index, tick) != nullptr; });
+}
+
 std::optional<Tick> DecisionEngine::find_complete_tick(const Zone& zone) const {
   Tick newest_tick = Tick::max();
   for (const std::uint32_t index : zone.terminal_indexes) {
     newest_tick = std::min(newest_tick, store_.get_newest_tick(index));
   }
   for (Tick tick = newest_tick; tick > newest_tick - kMaxCompleteTickGap; tick -= 1ms) {
-    if (const auto records = find_zone_records(zone, tick); std::ranges::count(as_span(records), nullptr) == 0) {
+    if (is_complete(zone, tick)) {
       return tick;
     }
   }

@@ -178,6 +178,7 @@ class DecisionEngine {
   Timestamp find_evidence_time(const Zone& zone, const Window& window, Tick tick) const;
   /// Returns nullptr for each missing record.
   StaticVector<const TerminalRecord*, kMaxZoneTerminals> find_zone_records(const Zone& zone, Tick tick) const;
+  bool is_complete(const Zone& zone, Tick tick) const;
   /// Returns the newest tick with all records of `zone`.
   std::optional<Tick> find_complete_tick(const Zone& zone) const;
   /// Examines the newest records of the next few stage 1 zones, whether or not they are picked up.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <memory>
+#include <utility>
 
 namespace wabp {
 namespace {
@@ -13,19 +14,24 @@ constexpr Duration kSilenceTimeout = 70ms;
 }  // namespace
 
 RecordStore::RecordStore(const std::vector<ZoneConfig>& zones)
-    : table_(zones), terminals_(table_.size()), slots_(table_.size() * kTickCount), skipped_records_(slots_.size()) {}
+    : table_(zones), terminals_(table_.size()), slots_(table_.size() * kTickCount), headers_(slots_.size()) {}
+
+bool RecordStore::update_header(std::uint32_t index, Tick tick, State state, Timestamp received_at) {
+  Header& header = headers_[get_slot_index(index, tick)];
+  if (header.tick != tick) {
+    header = {tick, received_at, state};
+    return true;
+  }
+  return std::exchange(header.state, std::max(header.state, state)) < state;
+}
 
 bool RecordStore::add_record(std::uint32_t index, Tick tick, const TaggedRecord& record, bool is_forwarded,
                              Timestamp received_at) {
-  Slot& slot = slots_[get_slot_index(index, tick)];
-  if (find_record(index, tick) != nullptr && (is_forwarded || !slot.is_forwarded)) {
+  if (!update_header(index, tick, is_forwarded ? State::forwarded : State::from_source, received_at)) {
     return false;
   }
-  slot.tick = tick;
-  slot.received_at = received_at;
-  slot.is_forwarded = is_forwarded;
   // Unlike an assignment, this does not read the slot's previous sizes.
-  std::construct_at(&slot.record, record);
+  std::construct_at(&slots_[get_slot_index(index, tick)].record, record);
   Terminal& terminal = terminals_[index];
   terminal.newest_tick = std::max(terminal.newest_tick, tick);
   if (!is_forwarded) {
@@ -37,24 +43,19 @@ bool RecordStore::add_record(std::uint32_t index, Tick tick, const TaggedRecord&
 
 void RecordStore::add_skipped_records(std::uint32_t index, Tick tick, std::uint32_t age_mask, Timestamp received_at) {
   for (; age_mask != 0; age_mask &= age_mask - 1) {
-    const Tick skipped_tick = tick - 1ms * std::countr_zero(age_mask);
-    skipped_records_[get_slot_index(index, skipped_tick)] = {
-        skipped_tick, std::min(received_at, get_skipped_time(index, skipped_tick))};
+    update_header(index, tick - 1ms * std::countr_zero(age_mask), State::skipped, received_at);
   }
 }
 
 void RecordStore::prefetch_records(std::uint32_t index, Tick tick, std::uint32_t age_mask) const {
   for (; age_mask != 0; age_mask &= age_mask - 1) {
-    prefetch_bytes(&slots_[get_slot_index(index, tick - 1ms * std::countr_zero(age_mask))], sizeof(Slot));
+    const std::size_t slot = get_slot_index(index, tick - 1ms * std::countr_zero(age_mask));
+    __builtin_prefetch(&headers_[slot]);
+    prefetch_bytes(&slots_[slot], sizeof(Slot));
   }
 }
 
-void RecordStore::discard_records() {
-  std::ranges::fill(skipped_records_, SkippedRecord{});
-  for (Slot& slot : slots_) {
-    slot.tick = Tick::min();
-  }
-}
+void RecordStore::discard_records() { std::ranges::fill(headers_, Header{}); }
 
 void RecordStore::discard_records_after(Tick limit) {
   for (std::uint32_t index = 0; index < terminals_.size(); ++index) {
@@ -62,9 +63,7 @@ void RecordStore::discard_records_after(Tick limit) {
       continue;
     }
     terminals_[index].newest_tick = {};
-    for (Slot& slot : std::span(slots_).subspan(index * kTickCount, kTickCount)) {
-      slot.tick = Tick::min();
-    }
+    std::ranges::fill(std::span(headers_).subspan(index * kTickCount, kTickCount), Header{});
   }
 }
 

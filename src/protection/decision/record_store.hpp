@@ -28,9 +28,10 @@ class RecordStore {
 
   /// Notes the arrival of records that are not stored. `age_mask` is as for prefetch_records().
   void add_skipped_records(std::uint32_t index, Tick tick, std::uint32_t age_mask, Timestamp received_at);
-  /// Includes skipped records. Returns kNever if the record has not arrived.
-  Timestamp find_first_receive_time(std::uint32_t index, Tick tick) const {
-    return std::min(get_skipped_time(index, tick), find_record(index, tick) ? get_receive_time(index, tick) : kNever);
+  /// Returns the first arrival of the record, even if it was skipped; kNever if it has not arrived.
+  Timestamp get_receive_time(std::uint32_t index, Tick tick) const {
+    const Header& header = headers_[get_slot_index(index, tick)];
+    return header.tick == tick ? header.received_at : kNever;
   }
 
   /// The store exceeds the processor's caches. Bit `age` of `age_mask` selects the tick `age` before `tick`.
@@ -42,13 +43,8 @@ class RecordStore {
   void discard_records_after(Tick limit);
 
   const TaggedRecord* find_record(std::uint32_t index, Tick tick) const {
-    const Slot& slot = slots_[get_slot_index(index, tick)];
-    return tick <= terminals_[index].newest_tick && slot.tick == tick ? &slot.record : nullptr;
-  }
-
-  /// Requires that find_record() finds the record.
-  Timestamp get_receive_time(std::uint32_t index, Tick tick) const {
-    return slots_[get_slot_index(index, tick)].received_at;
+    const std::size_t slot = get_slot_index(index, tick);
+    return headers_[slot].tick == tick && headers_[slot].state != State::skipped ? &slots_[slot].record : nullptr;
   }
 
   /// Returns whether the terminal's substation has stopped delivering its records.
@@ -62,28 +58,26 @@ class RecordStore {
 
   struct Terminal {
     Timestamp last_received_at;
-    /// Comparing with it avoids reading a slot that is not in the cache.
     Tick newest_tick;
     bool is_degraded = false;
   };
 
-  /// Aligned so that one of its cache lines holds only the checkpoints of a long trip delay.
+  /// A later state replaces an earlier one.
+  enum class State : std::uint8_t { skipped, forwarded, from_source };
+
+  /// Apart from its slot, so that a search for ticks reads no records.
+  struct Header {
+    Tick tick = Tick::min();
+    Timestamp received_at;
+    State state = State::skipped;
+  };
+
   struct alignas(kCacheLineSize) Slot {
-    Tick tick = Tick::min();
-    Timestamp received_at;
-    bool is_forwarded = false;
-    alignas(kCacheLineSize / 2) TaggedRecord record;
+    TaggedRecord record;
   };
 
-  struct SkippedRecord {
-    Tick tick = Tick::min();
-    Timestamp received_at;
-  };
-
-  Timestamp get_skipped_time(std::uint32_t index, Tick tick) const {
-    const SkippedRecord& skipped = skipped_records_[get_slot_index(index, tick)];
-    return skipped.tick == tick ? skipped.received_at : kNever;
-  }
+  /// Returns false if the tick has that state or a later one already.
+  bool update_header(std::uint32_t index, Tick tick, State state, Timestamp received_at);
 
   static std::size_t get_slot_index(std::uint32_t index, Tick tick) {
     return index * kTickCount + static_cast<std::size_t>(tick.time_since_epoch().count()) % kTickCount;
@@ -92,7 +86,7 @@ class RecordStore {
   TerminalTable table_;
   std::vector<Terminal> terminals_;
   std::vector<Slot> slots_;
-  std::vector<SkippedRecord> skipped_records_;
+  std::vector<Header> headers_;
 };
 
 }  // namespace wabp
