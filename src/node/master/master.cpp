@@ -39,7 +39,6 @@ Master::Master(const MasterConfig& config, const KeyRing& keys, Transport& trans
       trace_recorder_(config_.zones, log),
       dispatcher_(config, endpoint_, authority_, links_, engine_, blocks_, orders_, detours_, log),
       order_dispatcher_(config, orders_, links_, authority_, endpoint_, log, clock_monitor_),
-      cache_warmer_(config.area.timing, refusals_, authority_),
       now_(start.time) {}
 
 void Master::update_clock(const ClockReading& clock) {
@@ -298,7 +297,6 @@ void Master::on_decision(const ZoneConfig& zone, const Window& window, const Evi
   refusals_.on_decision(zone.id, evidence.tick);
   dispatcher_.dispatch_decision(zone, window, evidence, evidence_at, now_);
   trace_recorder_.request_trace(zone, window, evidence.tick + kTraceMargin);
-  cache_warmer_.on_decision(zone, evidence);
 }
 
 void Master::on_refusal(const Refusal& refusal) {
@@ -327,7 +325,6 @@ void Master::on_timer(const ClockReading& clock, Timestamp drained_until) {
   process_log();
   orders_.on_timer(now_);
   order_dispatcher_.on_timer(now_);
-  cache_warmer_.on_timer(clock, evaluated_until);
 }
 
 void Master::process_refusals(Timestamp drained_until) {

@@ -2,7 +2,6 @@
 
 #include "common/wire/frame_decoder.hpp"
 #include "common/wire/network_monitor.hpp"
-#include "node/master/cache_warmer.hpp"
 #include "node/master/command_dispatcher.hpp"
 #include "node/master/coverage_recorder.hpp"
 #include "node/master/dry_run_sender.hpp"
@@ -91,7 +90,6 @@ class Master final : public Node, private DecisionListener, private FrameEvaluat
   CommandDispatcher dispatcher_;
   OrderDispatcher order_dispatcher_;
   DryRunSender dry_runs_{config_, endpoint_, authority_, links_, engine_, blocks_, orders_, detours_, clock_monitor_};
-  CacheWarmer cache_warmer_;
 
   Timestamp now_;
   Timestamp last_received_at_;
