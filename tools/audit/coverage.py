@@ -7,8 +7,6 @@ from .history import History
 
 def check_options(history: History) -> Iterator[str]:
     for name, config in zip(history.description.node_names, history.configs):
-        if "--receive-ring" in history.options and "master" in config and not config["runtime"].get("receive_ring"):
-            yield f"{name} has no receive ring"
         if "--process-bus" in history.options and "master" not in config and not (
                 {"sampled_values", "goose_trips"} <= config["equipment"].keys()):
             yield f"{name} lacks Sampled Values or GOOSE trips"

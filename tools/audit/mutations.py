@@ -212,7 +212,7 @@ def generate_order_mutations(history: History) -> Iterator[Mutation]:
 
 
 def generate_coverage_mutations(history: History) -> Iterator[Mutation]:
-    for option in {"--receive-ring", "--process-bus"}.difference(history.options):
+    for option in {"--process-bus"}.difference(history.options):
         yield coverage.check_options, vars(history), "options", [option]
     for name in islice(history.shed_counts, 1):
         yield coverage.check_load_shedding, history.shed_counts, name, 0

@@ -39,8 +39,7 @@ struct RuntimeConfig {
   std::optional<int> cpu_index;
   /// Limit on a master's log replication, if its links cannot spare kDefaultReplicationMbitS.
   std::optional<double> replication_mbit_s;
-  /// Reading through a ReceiveRing about doubles a master's frame rate. It is off because it needs CAP_NET_RAW and 22
-  /// MB and bypasses the firewall; turn it on above 300,000 datagrams a second. See journal/ingest-profile.md.
+  /// Ignored. Configurations of releases up to 0.6.0 may have it.
   std::optional<bool> receive_ring;
   /// Names the plan that assigned the ids, through all its revisions. Plans of releases up to 0.4.0 have none.
   std::optional<std::string> plan_id;

@@ -101,12 +101,16 @@ void run_node(Node& node, UdpTransport& transport, std::vector<std::shared_ptr<P
                                                                         : config.polling == PollingMode::busy;
   // An aliasing pointer, which does not own `transport`.
   pollables.emplace_back(std::shared_ptr<void>(), &transport);
-  EventLoop loop(node, transport.open_receivers(config.receive_ring.value_or(false)), std::move(pollables),
-                 is_busy_polling);
-  for (const UdpSocket& socket : transport.get_sockets()) {
+  if (config.receive_ring.value_or(false)) {
+    spdlog::warn("runtime.receive_ring has no effect any more; remove it");
+  }
+  std::vector<DatagramReceiver*> receivers;
+  for (UdpSocket& socket : transport.get_sockets()) {
+    receivers.push_back(&socket);
     spdlog::info("listening on {}, polling = {}", to_string(socket.get_local_address()),
                  get_name(is_busy_polling ? PollingMode::busy : PollingMode::sleep));
   }
+  EventLoop loop(node, receivers, std::move(pollables), is_busy_polling);
   configure_decision_thread(config);
   callbacks.on_start();
   release_parent();

@@ -23,8 +23,6 @@ class DatagramReceiver {
   virtual std::size_t get_batch_size() const = 0;
   /// Returns at most get_batch_size() queued datagrams, oldest first. They are valid until the next call.
   virtual std::span<const ReceivedDatagram> receive_batch() = 0;
-  /// Returns the number of datagrams that the kernel has dropped because the queue was full.
-  virtual std::uint64_t count_receive_drops() const = 0;
 };
 
 }  // namespace wabp

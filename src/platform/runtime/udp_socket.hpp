@@ -34,7 +34,8 @@ class UdpSocket final : public DatagramReceiver {
 
   /// Returns the size that the kernel granted, in the unit of UdpSocketOptions::buffer_size.
   int get_receive_buffer_size() const;
-  std::uint64_t count_receive_drops() const override;
+  /// Returns the number of datagrams that the kernel has dropped because the queue was full.
+  std::uint64_t count_receive_drops() const;
   /// Returns whether an interface of this host has the local address.
   bool is_address_assigned() const;
 

@@ -52,23 +52,11 @@ void UdpTransport::open_sockets() {
   }
 }
 
-std::vector<DatagramReceiver*> UdpTransport::open_receivers(bool uses_rings) {
-  rings_.clear();
-  std::vector<DatagramReceiver*> receivers;
-  for (UdpSocket& socket : sockets_) {
-    receivers.push_back(uses_rings ? static_cast<DatagramReceiver*>(&rings_.emplace_back(socket)) : &socket);
-  }
-  return receivers;
-}
-
 void UdpTransport::fill_counters(TrafficCounters& counters) const {
   counters.send_failures = counters_;
   counters.sockets.clear();
-  for (std::size_t network = 0; network < sockets_.size(); ++network) {
-    // The socket behind a ring drops every datagram.
-    const DatagramReceiver& receiver =
-        rings_.empty() ? static_cast<const DatagramReceiver&>(sockets_[network]) : rings_[network];
-    counters.sockets.push_back({receiver.count_receive_drops(), sockets_[network].get_receive_buffer_size()});
+  for (const UdpSocket& socket : sockets_) {
+    counters.sockets.push_back({socket.count_receive_drops(), socket.get_receive_buffer_size()});
   }
 }
 

@@ -1,13 +1,11 @@
 #pragma once
 
-#include <deque>
-
 #include "common/core/static_vector.hpp"
 #include "common/wire/traffic_counters.hpp"
 #include "platform/config/daemon_config.hpp"
 #include "platform/runtime/address_book.hpp"
 #include "platform/runtime/pollable.hpp"
-#include "platform/runtime/receive_ring.hpp"
+#include "platform/runtime/udp_socket.hpp"
 
 namespace wabp {
 
@@ -30,13 +28,8 @@ class UdpTransport final : public Transport, public Pollable {
 
   /// Indexed by NetworkIndex.
   std::span<UdpSocket> get_sockets() { return sockets_; }
-  /// Indexed by NetworkIndex: the sockets, or the ReceiveRings that take over from them. Throws std::system_error.
-  std::vector<DatagramReceiver*> open_receivers(bool uses_rings);
   /// These two lend the addresses to another process, and take them back.
-  void close_sockets() {
-    rings_.clear();
-    sockets_.clear();
-  }
+  void close_sockets() { sockets_.clear(); }
   void open_sockets();
 
   const SendFailureCounters& get_failure_counters() const { return counters_; }
@@ -66,7 +59,6 @@ class UdpTransport final : public Transport, public Pollable {
   AddressBook addresses_;
   UdpSocketOptions options_;
   std::vector<UdpSocket> sockets_;
-  std::deque<ReceiveRing> rings_;
   /// Oldest first.
   std::vector<Retry> retries_;
   SendFailureCounters counters_;

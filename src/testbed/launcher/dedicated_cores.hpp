@@ -19,8 +19,6 @@ struct SchedulingOptions {
   /// Keeps the dedicated cores from halting, which gains 0.03 ms of mean latency. Off because a busy host then stalls
   /// them for longer; turn it on where the cores are not shared with other virtual machines.
   bool is_idle_polling = false;
-  /// Sets RuntimeConfig::receive_ring of the masters; absent to let select_receive_ring() decide.
-  std::optional<bool> uses_receive_ring;
 };
 
 /// The nodes whose decision threads, and the emulator threads that serve them, run on cores that nothing else of the

@@ -18,7 +18,6 @@
 #include "testbed/launcher/host_files.hpp"
 #include "testbed/launcher/host_load.hpp"
 #include "testbed/launcher/process_bus_setup.hpp"
-#include "testbed/launcher/receive_ring_selection.hpp"
 #include "testbed/output/output_directory.hpp"
 #include "testbed/process/worker_process.hpp"
 #include "testbed/record/run_directory.hpp"
@@ -181,7 +180,6 @@ int launch_scenario(Scenario scenario, const LaunchOptions& options) {
     setup.placement = place_on_hosts(setup.plan, read_hosts_file(options.hosts_file));
     setup.host_index = find_host_index(setup.placement.hosts, options);
   }
-  setup.scheduling.uses_receive_ring = select_receive_ring(setup);
   const bool may_rejoin = !setup.is_coordinator() && read_unfinished_run_id(setup);
   const FileDescriptor directory_lock =
       claim_output_directory(setup.output_directory, setup.is_distributed(), may_rejoin);

@@ -31,9 +31,6 @@ void write_node_files(RunSetup& setup, const std::map<NodeId, SocketAddress>& sh
     runtime.polling = is_busy_polling ? PollingMode::busy : PollingMode::sleep;
     runtime.realtime_priority = is_busy_polling ? 0 : schedulings.at(node).realtime_priority;
     runtime.cpu_index = schedulings.at(node).cpu_index;
-    if (setup.scheduling.uses_receive_ring.value_or(false) && get_node(setup.plan, node).is_master) {
-      runtime.receive_ring = true;
-    }
   };
   DeploymentOptions options;
   options.is_included = [&](NodeId node) { return shard_addresses.contains(node); };

@@ -157,13 +157,6 @@ TEST_F(RunTest, RejectsAnUnknownKeyBeforeItWritesAnything) {
   EXPECT_FALSE(std::filesystem::exists(get_path("run")));
 }
 
-TEST_F(RunTest, RejectsTheReceiveRingWithAClockFault) {
-  const auto scenario_file =
-      write_scenario(100, R"({at_ms = 0, action = "clock_step", target = "holder", offset_ms = 5})");
-  run_program({"wabp", "run", scenario_file, "--output", get_path("run"), "--receive-ring"}, 2);
-  EXPECT_THAT(read_output(), HasSubstr("clock_step"));
-}
-
 TEST_F(RunTest, SharesTheMachineWithAnotherRun) {
   write_scenario(700, kFaults);
   std::array launchers{start_run("first"), start_run("second")};

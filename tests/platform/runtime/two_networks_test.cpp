@@ -91,7 +91,6 @@ struct ScriptedReceiver final : DatagramReceiver {
     }
   }
   int get_descriptor() const override { return -1; }
-  std::uint64_t count_receive_drops() const override { return 0; }
   std::size_t get_batch_size() const override { return 2; }
   std::span<const ReceivedDatagram> receive_batch() override {
     const std::size_t count = std::min(get_batch_size(), datagrams.size() - read_count);

@@ -21,9 +21,8 @@ void add_scheduling_options(CLI::App& parser, SchedulingOptions& options) {
   parser.add_option("--substation-cores", options.substation_core_count, "Dedicated cores of the substations")
       ->check(CLI::Range(1, CPU_SETSIZE));
   parser.add_flag("--idle-polling,!--no-idle-polling", options.is_idle_polling, "Dedicated cores never halt");
-  parser.add_flag_function(
-      "--receive-ring,!--no-receive-ring", [&options](std::int64_t count) { options.uses_receive_ring = count > 0; },
-      "Masters read datagrams from a mapped ring; needs root (default: in an area of over 200 substations)");
+  // Scripts for releases up to 0.6.0 may pass it. An empty group hides it.
+  parser.add_flag("--receive-ring,!--no-receive-ring")->group("");
 }
 
 CommandHandler configure_run(CLI::App& parser) {
