@@ -53,6 +53,10 @@ bool FaultTracker::report_row(const Window& window, Duration now, std::vector<Fa
     return true;
   }
   OrderedJson summary = summarize_fault(row);
+  // An outcome alone says nothing. Its decision was dropped from the feed, or is no longer tracked.
+  if (summary["breakers"].empty() && row.get_entries<RefusalEntry>().empty()) {
+    return true;
+  }
   const std::string outcome = summary["outcome"];
   if (!is_final_outcome(outcome) && now < head.settles_at) {
     return false;

@@ -84,6 +84,11 @@ TEST_F(EventLog, ChangedOutcomeHasAnotherLine) {
   EXPECT_THAT(poll_lines(), ElementsAre(AllOf(StartsWith("trip late"), HasSubstr("not_received"))));
 }
 
+TEST_F(EventLog, OutcomeWithoutItsDecisionIsNoRefusal) {
+  feed.add_merged_entry(OutcomeEntry{kPrimary, make_numbered_decision(5).window, Outcome::late});
+  EXPECT_THAT(poll_lines(1s), IsEmpty());
+}
+
 TEST_F(EventLog, RefusalsOfOneFaultShareALine) {
   feed.add_own_entry(make_refusal(kPrimary, 0ms, RefusalReason::bad_quality));
   EXPECT_THAT(poll_lines(1s), ElementsAre(AllOf(StartsWith("fault refused"), HasSubstr("bad_quality"))));
