@@ -213,7 +213,12 @@ class HttpServer::Listener {
 
   void schedule_periodic_task(Duration interval, std::function<void()> task) {
     schedule_task(interval, [this, interval, task = std::move(task)] {
-      task();
+      // A fault of the monitoring must not end the node's protection.
+      try {
+        task();
+      } catch (const std::exception& error) {
+        spdlog::error("a periodic task has failed: {}", error.what());
+      }
       schedule_periodic_task(interval, task);
     });
   }

@@ -37,5 +37,19 @@ TEST(HttpServer, RequestsThatWaitForTheDiskShareOneCallAndDelayNoOtherRoute) {
   EXPECT_THAT(call_count.load(), testing::AnyOf(1, 2));
 }
 
+TEST(PeriodicTask, RunsAgainAfterAnException) {
+  std::atomic<int> call_count = 0;
+  HttpServer server({}, {});
+  server.schedule_periodic_task(1ms, [&] {
+    if (++call_count == 1) {
+      throw std::runtime_error("first call");
+    }
+  });
+  for (int count = 0; count < 10'000 && call_count < 2; ++count) {
+    std::this_thread::sleep_for(1ms);
+  }
+  EXPECT_GE(call_count, 2);
+}
+
 }  // namespace
 }  // namespace wabp
