@@ -24,6 +24,8 @@ constexpr int kSelectionTickCount = 2;
 constexpr int kReselectionTickCount = 10;
 /// Outlasts the settling of the phasors after any event.
 constexpr int kSwitchingSampleCount = 4;
+/// Of the sum of the bays' changes over the sum of their magnitudes. Loads and sources differ in angle.
+constexpr double kMinInfeedRatio = 0.75;
 /// The errors of two class 3P VTs.
 constexpr double kBusbarVoltageTolerancePu = 0.1;
 
@@ -240,11 +242,33 @@ void BusbarMonitor::update_reference(Tick tick, std::span<const TerminalRecord> 
   }
 }
 
+/// The saturation of a CT by a through current unbalances the zone by only a part of that current at first.
+bool BusbarMonitor::is_fed_by_all_bays() const {
+  ThreePhase sum{};
+  double magnitude_sum_pu = 0;
+  for (std::size_t index = 0; index < bays_.size(); ++index) {
+    if (!layout_.bays[index].coupled_busbar) {
+      const ThreePhase change = subtract_phasors(currents_[index][0], recent_references_.older[index][0]);
+      sum = add_phasors(sum, change);
+      magnitude_sum_pu += get_max_magnitude(change);
+    }
+  }
+  return get_max_magnitude(sum) > kMinInfeedRatio * magnitude_sum_pu;
+}
+
 /// Returns whether `fault_` is the present one.
 bool BusbarMonitor::update_fault(Tick tick, const TerminalRecord& leading) {
-  const std::optional<BusbarSelection> selection = select_faulted_busbars(
+  std::optional<BusbarSelection> selection = select_faulted_busbars(
       layout_, make_evidence(recent_references_,
                              tick > recent_references_.tick + kBusbarReferenceInterval + kFilterSettlingTime));
+  // Saturation can unbalance the healthy part before the zone's differential operates.
+  if (selection) {
+    candidate_expiry_ = is_fed_by_all_bays() ? tick + kFilterSettlingTime : tick;
+  } else if (!fault_ || fault_->last_tick + 1ms < tick) {
+    const bool is_held =
+        nonlinear_phases_ != 0 && candidate_tick_count_ >= kSelectionTickCount && tick < candidate_expiry_;
+    selection = is_held ? candidate_ : std::nullopt;
+  }
   candidate_tick_count_ = std::exchange(candidate_, selection) == selection ? candidate_tick_count_ + 1 : 1;
   if (!leading.has_flag(TerminalFlag::bus_faulted)) {
     return false;

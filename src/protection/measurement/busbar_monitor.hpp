@@ -80,6 +80,7 @@ class BusbarMonitor {
   const TerminalRecord* find_leading_record(std::span<const TerminalRecord> records) const;
   void detect_unreported_switching(Tick tick);
   void update_reference(Tick tick, std::span<const TerminalRecord> records);
+  bool is_fed_by_all_bays() const;
   bool update_fault(Tick tick, const TerminalRecord& leading);
   void update_failure(Tick tick, FailureZone& zone, TerminalRecord& record) const;
 
@@ -110,6 +111,8 @@ class BusbarMonitor {
   Tick mismatch_start_ = Tick::max();
   std::optional<BusbarSelection> candidate_;
   int candidate_tick_count_ = 0;
+  /// Until then `candidate_` holds, although saturated CTs fit no selection.
+  Tick candidate_expiry_;
   std::optional<Fault> fault_;
 };
 

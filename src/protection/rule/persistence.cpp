@@ -1,5 +1,7 @@
 #include "protection/rule/persistence.hpp"
 
+#include <boost/math/special_functions/sign.hpp>
+
 #include "common/core/reporting_threshold.hpp"
 #include "protection/rule/instant_currents.hpp"
 #include "protection/rule/two_core_check.hpp"
@@ -106,13 +108,19 @@ class RecentDifferential {
       return std::numeric_limits<std::int64_t>::max();
     }
     std::int64_t load = 0;
+    std::int64_t outflow = 0;
     bool is_linear = true;
-    for (const TerminalRecord* end : records_) {
-      is_linear &= has_linear_cores(*end, phase);
-      load = std::max(load, get_reference_peak(*end, phase));
+    for (std::size_t index = 0; index < records_.size(); ++index) {
+      if (!has_linear_cores(*records_[index], phase)) {
+        is_linear = false;
+        outflow += peaks_->terminal_through.at(index)[phase];
+      }
+      load = std::max(load, get_reference_peak(*records_[index], phase));
     }
-    return load +
-           (is_linear ? kMaxHiddenLossMultiple * peaks_->through[phase] : kMaxThroughGrowth * peaks_->minor[phase]);
+    if (!is_linear && peaks_->infeed_signs[phase] * sustained_[phase] <= 0) {
+      return load + kMaxThroughGrowth * peaks_->minor[phase];
+    }
+    return load + std::max(kMaxHiddenLossMultiple * peaks_->through[phase], kMaxThroughGrowth * outflow);
   }
 
   /// Returns the magnitude of the differential, or 0 if saturation can explain it.
@@ -148,8 +156,21 @@ void CurrentPeaks::add_records(ZoneRecords records) {
       recent_through[phase] = std::max(recent_through[phase], currents.get_through_current());
       through[phase] = std::max(through[phase], currents.get_through_current());
       minor[phase] = std::max(minor[phase], currents.get_minor_current());
+      for (std::size_t index = 0; index < records.size(); ++index) {
+        std::int64_t& peak = terminal_through.at(index)[phase];
+        peak = std::max(peak, std::min(currents.get_through_current(),
+                                       std::abs(InstantCurrents::get_sample(*records[index], instant, phase))));
+      }
+    }
+    const std::int64_t current = InstantCurrents(records, 0, phase).get_differential();
+    const auto is_linear = [phase](const TerminalRecord* end) { return has_linear_cores(*end, phase); };
+    if (!missing_tick_count) {
+      infeed_signs[phase] = std::ranges::all_of(records, is_linear) ? boost::math::sign(current) : 0;
+    } else if (infeed_signs[phase] * current < 0 || *missing_tick_count >= kLatestTickCount) {
+      infeed_signs[phase] = 0;
     }
   }
+  missing_tick_count = records.empty() ? missing_tick_count.value_or(0) + 1 : 0;
 }
 
 bool has_differential_outlasted_pulse(const ZoneSettings& settings, ZoneRecords evidence, const LaterRecords& later) {

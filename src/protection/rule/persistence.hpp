@@ -20,6 +20,13 @@ struct CurrentPeaks {
   PhaseBounds minor{};
   /// Like `through`, but halved in about 14 ticks.
   PhaseBounds recent_through{};
+  /// For each terminal, its own part of `through`.
+  std::array<PhaseBounds, kMaxBranchTerminals> terminal_through{};
+  /// The sign of the differential at the first tick, if every CT was linear then and no later tick can have had the
+  /// other sign; otherwise 0. A CT that this infeed has saturated must leave saturation to pass an outflow.
+  std::array<int, kPhaseCount> infeed_signs{};
+  /// Since the last tick with records, or nothing before the first.
+  std::optional<std::size_t> missing_tick_count;
 
   /// Call once for each tick, with no records if any is missing.
   void add_records(ZoneRecords records);
