@@ -21,6 +21,8 @@ constexpr double kShuntMargin = 1.2;
 constexpr double kMinDipPu = 0.1;
 /// A pole that carries more is closed.
 constexpr double kMinPoleCurrentPu = 0.05;
+/// The signs of saturation can lag its first error by a tick.
+constexpr int kMinInfeedCount = 2;
 /// Bounds an impedance that is not configured.
 constexpr double kMaxElementImpedancePu = 0.5;
 
@@ -98,7 +100,10 @@ EndMonitor::EndMonitor(const SubstationConfig& config) : terminals_(config.termi
     const std::size_t first_index = ends_.size();
     std::uint8_t number = 0;
     for (const ZoneEnd& zone_end : zone.get_ends()) {
-      End end{.number = ++number, .element_end_count = zone.get_ends().size()};
+      End end{.number = ++number,
+              .element_end_count = zone.get_ends().size(),
+              .checkpoint_count = std::max(get_checkpoint_count(zone.settings),
+                                           get_checkpoint_count(zone.alternate_settings.value_or(zone.settings)))};
       for (const TerminalId id : zone_end.terminals) {
         if (const std::size_t index = find_terminal_index(config, id); index < terminals_.size()) {
           const TerminalConfig& terminal = config.terminals[index];
@@ -143,24 +148,58 @@ void EndMonitor::reset_state() {
   }
 }
 
+void EndMonitor::add_sample(const End& end, const Measurement& measurement, const CoreCurrents& currents,
+                            History& history) {
+  if (!history.samples.empty() && history.samples.front().tick == get_checkpoint_tick(measurement.tick)) {
+    return;
+  }
+  Sample sample{get_checkpoint_tick(measurement.tick), currents};
+  for (std::size_t position = 0; position < end.terminals.size(); ++position) {
+    sample.voltages.push_back(end.get_voltage(measurement, position));
+    sample.closed_breakers[position] = measurement.terminals[end.terminals[position]].is_breaker_closed;
+  }
+  const auto is_idle = [&](std::size_t index) {
+    return get_max_magnitude(measurement.terminals[index].current) < end.noise_pu;
+  };
+  const auto is_closed = [&](std::size_t index) { return measurement.terminals[index].is_breaker_closed; };
+  sample.has_no_other_source =
+      std::ranges::all_of(end.level_terminals, is_idle) && std::ranges::none_of(end.other_branch_terminals, is_closed);
+  history.samples.resize(std::min(history.samples.size(), end.checkpoint_count - 1));
+  history.samples.insert(history.samples.begin(), sample);
+}
+
 bool EndMonitor::detect_infeed(const End& end, const Measurement& measurement, std::span<const TerminalRecord> records,
                                CoreCurrents currents, History& history) {
+  const Sample& reference = history.samples.back();
   double voltage_change_pu = 0;
+  double largest_change_pu = 0;
   for (std::size_t position = 0; position < currents.size(); ++position) {
-    std::ranges::transform(currents[position], history.reference_currents[position], currents[position].begin(),
+    std::ranges::transform(currents[position], reference.currents[position], currents[position].begin(),
                            subtract_phasors);
-    voltage_change_pu =
-        std::max(voltage_change_pu, get_max_magnitude(subtract_phasors(end.get_voltage(measurement, position),
-                                                                       history.reference_voltages[position])));
+    largest_change_pu = std::max(largest_change_pu, get_max_magnitude(currents[position][0]));
+    // A breaker's operation can switch all of the element's shunts.
+    const bool has_switched =
+        reference.closed_breakers[position] != measurement.terminals[end.terminals[position]].is_breaker_closed;
+    voltage_change_pu = std::max(
+        {voltage_change_pu, has_switched ? 1.0 : 0.0,
+         get_max_magnitude(subtract_phasors(end.get_voltage(measurement, position), reference.voltages[position]))});
   }
   history.drop_change_pu = end.impedance_pu * bound_current_sum(as_span(currents));
   const double noise_pu = end.noise_pu / static_cast<double>(currents.size());
   if (sums_to_zero(as_span(currents), noise_pu + end.shunt_pu * voltage_change_pu, kInfeedErrorRatio)) {
-    history.has_passed_through |=
-        std::ranges::any_of(currents, [&](const auto& cores) { return get_max_magnitude(cores[0]) > end.noise_pu; });
+    history.has_passed_through |= largest_change_pu > end.noise_pu;
+    history.infeed_count = 0;
     return false;
   }
-  return !history.has_passed_through || !has_saturated_ct(end.terminals, records);
+  // The other end's switching can change the sum by the shunts' current.
+  const double max_shunt_pu = end.noise_pu + end.shunt_pu;
+  const bool is_large = !sums_to_zero(as_span(currents), max_shunt_pu, kEndSumErrorRatio);
+  history.has_passed_through |= !is_large && largest_change_pu > 2 * max_shunt_pu;
+  if (has_saturated_ct(end.terminals, records)) {
+    return history.infeed_count == kMinInfeedCount || !history.has_passed_through;
+  }
+  history.infeed_count = is_large ? std::min(history.infeed_count + 1, kMinInfeedCount) : 0;
+  return true;
 }
 
 void EndMonitor::update_history(const End& end, const Measurement& measurement, std::span<const TerminalRecord> records,
@@ -197,27 +236,18 @@ void EndMonitor::update_history(const End& end, const Measurement& measurement, 
   }
   const bool has_disturbance =
       std::ranges::any_of(end.terminals, [&](std::size_t index) { return is_disturbed(records[index].direction); });
-  if (has_disturbance && !history.reference_currents.empty()) {
+  add_sample(end, measurement, currents, history);
+  if (!may_be_faulted) {
+    history.had_no_other_source = history.samples.back().has_no_other_source;
+  }
+  if (has_disturbance) {
     history.is_coupled = history.had_no_other_source || detect_infeed(end, measurement, records, currents, history);
     return;
   }
   history.is_coupled = may_be_faulted && history.had_no_other_source;
   history.has_passed_through = false;
+  history.infeed_count = 0;
   history.drop_change_pu = 0;
-  history.reference_currents = currents;
-  history.reference_voltages.clear();
-  for (std::size_t position = 0; position < end.terminals.size(); ++position) {
-    history.reference_voltages.push_back(end.get_voltage(measurement, position));
-  }
-  if (!may_be_faulted) {
-    history.had_no_other_source =
-        std::ranges::all_of(end.level_terminals,
-                            [&](std::size_t index) {
-                              return get_max_magnitude(measurement.terminals[index].current) < end.noise_pu;
-                            }) &&
-        std::ranges::none_of(end.other_branch_terminals,
-                             [&](std::size_t index) { return measurement.terminals[index].is_breaker_closed; });
-  }
 }
 
 EndState EndMonitor::make_state(std::size_t terminal_index, const Measurement& measurement,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bitset>
 #include <span>
 #include <vector>
 
@@ -41,6 +42,7 @@ class EndMonitor {
     /// Indexes into `ends_` of the element's other ends in this substation.
     std::vector<std::size_t> local_ends;
     std::size_t element_end_count = 0;
+    std::size_t checkpoint_count = 0;
     bool has_disconnector = false;
     /// Of the whole element.
     double impedance_pu = 0;
@@ -52,6 +54,17 @@ class EndMonitor {
     const ThreePhase& get_voltage(const Measurement& measurement, std::size_t position) const {
       return measurement.get_terminal_bus(terminals[position], buses[position]).voltage;
     }
+  };
+
+  /// The readings at a checkpoint.
+  struct Sample {
+    Tick tick;
+    CoreCurrents currents{};
+    StaticVector<ThreePhase, kMaxBranchTerminals> voltages{};
+    std::bitset<kMaxBranchTerminals> closed_breakers{};
+    /// The element is the only source of the end's voltage: no CT of `End::level_terminals` carries a current, and no
+    /// other branch is closed.
+    bool has_no_other_source = false;
   };
 
   struct History {
@@ -71,10 +84,11 @@ class EndMonitor {
     double drop_change_pu = 0;
     /// In the present disturbance, the CTs have changed while their sum has not. Saturation can then unbalance them.
     bool has_passed_through = false;
-    /// The readings before the present disturbance, and whether the element was the only source of the end's voltage:
-    /// no CT of `End::level_terminals` carried a current, and no other branch was closed.
-    CoreCurrents reference_currents{};
-    StaticVector<ThreePhase, kMaxBranchTerminals> reference_voltages{};
+    /// Ticks in which linear CTs have shown a large infeed, which has not ended since.
+    int infeed_count = 0;
+    /// Newest first. The oldest is the reference, as for the terminals' directions.
+    StaticVector<Sample, kMaxCheckpoints> samples{};
+    /// That of the reference, but held through a voltage dip.
     bool had_no_other_source = false;
   };
 
@@ -88,6 +102,8 @@ class EndMonitor {
 
   static void update_history(const End& end, const Measurement& measurement, std::span<const TerminalRecord> records,
                              History& history);
+  static void add_sample(const End& end, const Measurement& measurement, const CoreCurrents& currents,
+                         History& history);
   static bool detect_infeed(const End& end, const Measurement& measurement, std::span<const TerminalRecord> records,
                             CoreCurrents currents, History& history);
   EndState make_state(std::size_t terminal_index, const Measurement& measurement, const TerminalRecord& record) const;

@@ -34,9 +34,10 @@ class BusbarMonitorTest : public testing::Test {
         measurement.terminals[index].is_valid = true;
         measurement.terminals[index].open_disconnectors = open_disconnectors[index];
         records[index] = {.direction = direction};
+        records[index].cores = CoreEvidence{.bits = nonlinear_phases};
         if (fault_onset && index < 4) {
           records[index].set_flag(TerminalFlag::bus_unbalanced);
-          records[index].set_flag(TerminalFlag::bus_faulted);
+          records[index].set_flag(TerminalFlag::bus_faulted, is_fault_proven);
           records[index].bus_age_ms = (tick - *fault_onset).count();
         }
       }
@@ -51,6 +52,8 @@ class BusbarMonitorTest : public testing::Test {
   std::array<TerminalRecord, 5> records;
   std::array<std::uint8_t, 5> open_disconnectors{0b10, 0b10, 0b01, 0b01, 0};
   Direction direction = Direction::none;
+  std::uint8_t nonlinear_phases = 0;
+  bool is_fault_proven = true;
   Tick tick{10s};
   std::optional<Tick> fault_onset;
 };
@@ -76,6 +79,23 @@ TEST_F(BusbarMonitorTest, LeavesAFaultOfBothBusbarsToBeRefused) {
   run_ticks(20, {-20, -7, -12, -15, 0});
   EXPECT_TRUE(records[0].has_flag(TerminalFlag::bus_unbalanced));
   EXPECT_FALSE(records[0].has_flag(TerminalFlag::bus_faulted));
+}
+
+TEST_F(BusbarMonitorTest, KeepsASelectionThroughSaturationOnlyIfEveryBayFedIt) {
+  const auto trips_after_saturation = [&](std::array<double, 5> first_currents_pu) {
+    fault_onset.reset();
+    run_ticks(100, kLoads);
+    fault_onset = tick;
+    is_fault_proven = false;
+    nonlinear_phases = 1;
+    run_ticks(3, first_currents_pu);
+    is_fault_proven = true;
+    run_ticks(3, {-20, -7, -12, -15, 9});
+    return records[0].has_flag(TerminalFlag::bus_faulted);
+  };
+  EXPECT_FALSE(trips_after_saturation({20, -7, -12, -15, 27}));
+  EXPECT_TRUE(trips_after_saturation(kFirstBusbarFault));
+  EXPECT_EQ(records[3].omitted_breakers.mask, 0b01100);
 }
 
 TEST_F(BusbarMonitorTest, SeesATieOpenDuringADisturbanceAlthoughItsPositionIsLate) {

@@ -25,6 +25,7 @@ class EndMonitorTest : public testing::Test {
     measurement.buses[0].voltage = scale_phasors({1, {-0.5, -0.866}, {-0.5, 0.866}}, voltage_pu);
     measurement.terminals[0].is_valid = measurement.terminals[1].is_valid = true;
     for (int count = 0; count < tick_count; ++count) {
+      measurement.tick += 1ms;
       monitor.update_records(measurement, opposites, records);
     }
     return records[0].end;
@@ -53,6 +54,27 @@ TEST_F(EndMonitorTest, IdleEndIsCoupledOnlyByAChangeOfItsSum) {
   EXPECT_TRUE(run_ticks(1, false, 4, -3.7).is_coupled);
   records[1].cores->bits = 1;
   EXPECT_FALSE(run_ticks(1, false, 4, -1).is_coupled);
+}
+
+TEST_F(EndMonitorTest, ChangeEarlyInALongDisturbanceDoesNotMakeSaturationAnInfeed) {
+  run_ticks(100, false, 1, -1);
+  records[0].direction = Direction::forward;
+  records[0].cores = records[1].cores = CoreEvidence{};
+  EXPECT_TRUE(run_ticks(10, false, 1.2, -1).is_coupled);
+  EXPECT_FALSE(run_ticks(100, false, 1.2, -1).is_coupled);
+  run_ticks(3, false, 4.2, -4);
+  records[1].cores->bits = 1;
+  EXPECT_FALSE(run_ticks(3, false, 4.2, -1).is_coupled);
+}
+
+TEST_F(EndMonitorTest, InfeedOfLinearCtsOutlastsTheirSaturation) {
+  run_ticks(100, false, 1, -1);
+  records[0].direction = Direction::forward;
+  records[0].cores = records[1].cores = CoreEvidence{};
+  run_ticks(3, false, 2, -2);
+  run_ticks(2, false, 5, 3);
+  records[1].cores->bits = 1;
+  EXPECT_TRUE(run_ticks(3, false, 9, 0).is_coupled);
 }
 
 TEST_F(EndMonitorTest, EndOfAStationWithoutOtherCurrentsIsCoupledByItsVoltage) {
