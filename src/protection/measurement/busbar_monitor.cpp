@@ -29,6 +29,15 @@ constexpr double kMinInfeedRatio = 0.75;
 /// The errors of two class 3P VTs.
 constexpr double kBusbarVoltageTolerancePu = 0.1;
 
+unsigned find_saturated_phases(const TerminalRecord& record) {
+  constexpr unsigned kAllPhases = 0b111;
+  if (!record.cores) {
+    return kAllPhases;
+  }
+  return (record.cores->distorted_phases & kAllPhases) |
+         (record.cores->other_currents ? record.get_nonlinear_phases() : 0);
+}
+
 OmittedBreakers omit_unselected(std::span<const std::size_t> listed_bays, const BusbarSelection& selection) {
   OmittedBreakers omitted;
   for (std::size_t index = 0; index < listed_bays.size(); ++index) {
@@ -151,10 +160,12 @@ void BusbarMonitor::swap_foreign_records(std::size_t busbar, std::span<TerminalR
 }
 
 void BusbarMonitor::read_currents(const Measurement& measurement, std::span<const TerminalRecord> records) {
-  nonlinear_phases_ = 0;
+  are_cts_linear_ = true;
   for (std::size_t index = 0; index < bays_.size(); ++index) {
-    nonlinear_phases_ |= records[bays_[index].terminal_index].get_nonlinear_phases();
-    open_bays_[index] = records[bays_[index].terminal_index].direction == Direction::open;
+    const TerminalRecord& record = records[bays_[index].terminal_index];
+    linearities_[index] = {record.get_nonlinear_phases(), find_saturated_phases(record)};
+    are_cts_linear_ &= record.get_nonlinear_phases() == 0;
+    open_bays_[index] = record.direction == Direction::open;
     if (bays_[index].terminal_index < measurement.terminals.size()) {
       const TerminalMeasurement& first = measurement.terminals[bays_[index].terminal_index];
       const CoreMeasurement& second = first.second_core && first.second_core->is_valid ? *first.second_core : first;
@@ -180,7 +191,7 @@ void BusbarMonitor::compare_voltages(const Measurement& measurement) {
 
 BusbarEvidence BusbarMonitor::make_evidence(const References& references, bool is_settled) const {
   return {read_connections_, references.older, currents_,
-          nonlinear_phases_, is_settled,       unreported_switching_start_ != Tick::max(),
+          linearities_,      is_settled,       unreported_switching_start_ != Tick::max(),
           open_bays_,        separate_busbars_};
 }
 
@@ -208,7 +219,7 @@ bool BusbarMonitor::References::add_sample(Tick sample_tick, const BayCurrents& 
 /// A bay's transfer unbalances the busbars while both of its selectors are closed. If the bay has no load, that is the
 /// only sign, so it holds until an input changes.
 void BusbarMonitor::detect_unreported_switching(Tick tick) {
-  const bool is_mismatch = nonlinear_phases_ == 0 && tick > position_change_tick_ + kFilterSettlingTime &&
+  const bool is_mismatch = are_cts_linear_ && tick > position_change_tick_ + kFilterSettlingTime &&
                            !(are_busbars_balanced(layout_, read_connections_, currents_) &&
                              are_busbars_balanced(layout_, read_connections_, currents_, &quiet_references_.older));
   mismatch_sample_count_ = is_mismatch ? std::min(mismatch_sample_count_ + 1, kSwitchingSampleCount) : 0;
@@ -265,8 +276,7 @@ bool BusbarMonitor::update_fault(Tick tick, const TerminalRecord& leading) {
   if (selection) {
     candidate_expiry_ = is_fed_by_all_bays() ? tick + kFilterSettlingTime : tick;
   } else if (!fault_ || fault_->last_tick + 1ms < tick) {
-    const bool is_held =
-        nonlinear_phases_ != 0 && candidate_tick_count_ >= kSelectionTickCount && tick < candidate_expiry_;
+    const bool is_held = !are_cts_linear_ && candidate_tick_count_ >= kSelectionTickCount && tick < candidate_expiry_;
     selection = is_held ? candidate_ : std::nullopt;
   }
   candidate_tick_count_ = std::exchange(candidate_, selection) == selection ? candidate_tick_count_ + 1 : 1;

@@ -95,8 +95,9 @@ class BusbarMonitor {
   /// `read_connections_`, unless the currents have identified a bay whose inputs are wrong.
   BayConnections connections_{};
   BayCurrents currents_{};
+  bool are_cts_linear_ = true;
   /// See BusbarEvidence.
-  unsigned nonlinear_phases_ = 0;
+  std::array<CtLinearity, kMaxBusbarBays> linearities_{};
   BaySet open_bays_;
   std::array<BusbarSet, kMaxBusbars> separate_busbars_{};
   /// The latest of a balanced zone, for a bus fault.

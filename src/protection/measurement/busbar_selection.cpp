@@ -13,6 +13,8 @@ namespace {
 /// The composite error of a class 5P CT. A larger error causes a refusal, and a larger ratio hides the current of a
 /// tie.
 constexpr double kBusbarSumErrorRatio = 0.05;
+/// Of its reading: what a DC offset can take from a CT without distorting its waveform.
+constexpr double kUndistortedLossRatio = 0.25;
 /// A bay's load shows its busbar from this multiple of BusbarLayout::tolerance_pu.
 constexpr double kMinBayLoadRatio = 2;
 /// And a coupler's load shows a tie, which takes at least a third of it.
@@ -125,7 +127,24 @@ bool has_load(const BusbarLayout& layout, const BayCurrents& currents, std::size
   });
 }
 
-/// Returns whether a current leaves `part` in a phase whose CTs are linear. It must not be that of a tie which has
+double bound_saturation_error(const BusbarLayout& layout, const BusbarPart& part, const BusbarEvidence& evidence,
+                              std::size_t core, unsigned phase) {
+  double error_pu = 0;
+  for (std::size_t bay = 0; bay < layout.bays.size(); ++bay) {
+    if (!part.leaving_bays[bay] && !part.entering_bays[bay]) {
+      continue;
+    }
+    if ((evidence.linearities[bay].saturated_phases >> phase & 1U) != 0) {
+      return std::numeric_limits<double>::infinity();
+    }
+    if ((evidence.linearities[bay].unproven_phases >> phase & 1U) != 0) {
+      error_pu += kUndistortedLossRatio * get_magnitude(evidence.currents[bay][core][phase]);
+    }
+  }
+  return error_pu;
+}
+
+/// Returns whether a current leaves `part` that saturation cannot explain. It must not be that of a tie which has
 /// opened since the reference: the phasors then pass from the reference's sum to zero, in the circle of that diameter.
 bool has_lasting_sum(const BusbarLayout& layout, const BusbarPart& part, const BusbarEvidence& evidence) {
   return std::ranges::all_of(kCoreIndexes, [&](std::size_t core) {
@@ -133,9 +152,9 @@ bool has_lasting_sum(const BusbarLayout& layout, const BusbarPart& part, const B
         scale_phasors(sum_part_currents(layout, part, core, evidence.reference).current, evidence.is_settled ? 0 : 0.5);
     const PartSum sum = sum_part_currents(layout, part, core, evidence.currents);
     return std::ranges::any_of(std::array{0U, 1U, 2U}, [&](unsigned phase) {
-      return (evidence.nonlinear_phases >> phase & 1U) == 0 &&
-             get_magnitude(sum.current[phase] - center[phase]) >
-                 get_magnitude(center[phase]) + sum.tolerances_pu[phase];
+      return get_magnitude(sum.current[phase] - center[phase]) >
+             get_magnitude(center[phase]) + sum.tolerances_pu[phase] +
+                 bound_saturation_error(layout, part, evidence, core, phase);
     });
   });
 }

@@ -45,14 +45,21 @@ struct BusbarSelection {
   bool operator==(const BusbarSelection& other) const { return busbars == other.busbars && bays == other.bays; }
 };
 
+/// Bit sets of phases.
+struct CtLinearity {
+  /// The CT lacks two of the three signs of linearity, as each does until the zone's fault is proven.
+  unsigned unproven_phases = 0;
+  /// Its waveform is distorted, or its cores disagree.
+  unsigned saturated_phases = 0;
+};
+
 struct BusbarEvidence {
   /// According to the position inputs.
   const BayConnections& connections;
   /// From before the disturbance.
   const BayCurrents& reference;
   const BayCurrents& currents;
-  /// Bit `phase`: a CT may be saturated.
-  unsigned nonlinear_phases = 0;
+  const std::array<CtLinearity, kMaxBusbarBays>& linearities;
   /// The phasors hold nothing from before the disturbance.
   bool is_settled = false;
   /// The load has shown a switching that no position input did.

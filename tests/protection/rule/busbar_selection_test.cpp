@@ -22,7 +22,7 @@ class BusbarSelectionTest : public testing::Test {
 
   /// Returns the selected bays as a mask, or 0 for a refusal.
   unsigned long select_bays(const BayCurrents& currents) const {
-    return select_faulted_busbars(layout, {connections, loads, currents, nonlinear_phases, is_settled,
+    return select_faulted_busbars(layout, {connections, loads, currents, linearities, is_settled,
                                            has_unreported_switching, open_bays, separate_busbars})
         .value_or(BusbarSelection{})
         .bays.to_ulong();
@@ -32,7 +32,7 @@ class BusbarSelectionTest : public testing::Test {
   BayConnections connections{kFirst, kFirst, kSecond, kSecond, kSecond};
   BayCurrents loads = make_currents({3, 1, -2.5, -1.5, 4});
   BayCurrents first_busbar_fault = make_currents({-20, -7, -12, -15, 27});
-  unsigned nonlinear_phases = 0;
+  std::array<CtLinearity, kMaxBusbarBays> linearities{};
   bool is_settled = false;
   bool has_unreported_switching = false;
   BaySet open_bays;
@@ -71,7 +71,7 @@ TEST_F(BusbarSelectionTest, AFailedCoreOfTheCouplerSelectsNoHealthyBusbar) {
 
 TEST_F(BusbarSelectionTest, ASaturatedCouplerIsRefusedAlsoBesideAWrongTie) {
   first_busbar_fault[4].fill({10.0});
-  nonlinear_phases = 0b111;
+  linearities[4] = {0b111, 0b111};
   EXPECT_EQ(select_bays(first_busbar_fault), 0);
   connections[1] = kBoth;
   EXPECT_EQ(select_bays(first_busbar_fault), 0);
@@ -141,9 +141,16 @@ class BusbarTieTest : public BusbarSelectionTest {
 
 TEST_F(BusbarTieTest, MergesTheBusbarsIfItConductsInALinearPhase) {
   first_busbar_fault[4].fill({15.0});
-  nonlinear_phases = 0b110;
+  linearities[4] = {0b111, 0b110};
   EXPECT_EQ(select_bays(first_busbar_fault), 0b01111);
-  nonlinear_phases = 0b111;
+  linearities[4] = {0b111, 0b111};
+  EXPECT_EQ(select_bays(first_busbar_fault), 0);
+}
+
+TEST_F(BusbarTieTest, MustCarryMoreThanUndistortedCtsCanLose) {
+  first_busbar_fault[4].fill({20.0});
+  EXPECT_EQ(select_bays(first_busbar_fault), 0b01111);
+  linearities.fill({.unproven_phases = 0b111});
   EXPECT_EQ(select_bays(first_busbar_fault), 0);
 }
 
