@@ -27,6 +27,7 @@ SCHEMAS = {
     "Acknowledgement": "window:Window result:Result",
     "ForwardedEvidence": "tick:tick blocks:*Block",
     "FarEndRecord": "_:tick _:record",
+    "FarEndRequest": "_:I",
     "RelayRequest": "_:+B",
     "MasterHeartbeat": "_:20s _:?q _:Q _:+I _:?q _:*I _:*Window",
     "SubstationHeartbeat": "_:32s _:?q _:*B _:?H _:*16s _:?12s _:?DryRunResult _:?16s _:I _:16s",
@@ -66,7 +67,7 @@ SCHEMAS = {
     "Host": "_:str _:*H _:?q _:*Lateness _:*16s _:*Measurement _:*18s",
     "Period": "start:q end:?q _:B is_detectable:B masked_duration:q",
     "Fault": "event_index:Q zone:I _:str _:str _:16s periods:*Period breakers:*I stuck_breaker:?I is_detectable:B "
-             "_:?I",
+             "_:?I _:?q _:*I",
     "Trip": "breaker:I origin:B time:q _:?q",
     "Instrument": "_:I _:str _:q _:?q",
     "Disturbance": "_:16s _:?I _:?I",
@@ -102,6 +103,7 @@ MESSAGE_TYPES.update(enumerate(["Bid", "Grant", "Probe", "GrantTags", "Nominatio
                                 "PeerGrantRequest", "PeerGrant", "EpochReport"], 32))
 MESSAGE_TYPES.update(enumerate(["RefusalNotice", "DryRun", "PathProbe"], 10))
 MESSAGE_TYPES[20] = "FarEndRecord"
+MESSAGE_TYPES[21] = "FarEndRequest"
 COMPACT_TYPES = ("varint", "epoch", "time", "first_flag")
 WIRE_VERSION = 4
 MAGIC = b"\xb7"

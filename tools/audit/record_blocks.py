@@ -31,7 +31,7 @@ RECORD_FIELDS = {
     "current_step": BYTE_CODE, "line_voltages": Optional(Aggregate([Array("b", 6)])), "has_bus_mismatch": "?",
     "cores": Optional(Aggregate(["B", "B", Array(BYTE_CODE, 3), Optional(CURRENTS), Optional(CURRENTS)])),
     "rising_current": Optional(Aggregate([Array(BYTE_CODE, 3)])), "breaker_digest": Optional(Array("B", 3)),
-    "unit_skew": BYTE_CODE, "monitor_state": Aggregate(["?", "?"]),
+    "unit_skew": BYTE_CODE, "monitor_state": Aggregate(["?", "?", "?"]),
     "samples": Optional(Aggregate(["B", Array(Array("b", 3), 3), Array("b", 3)], has_exponent=True)),
     "end": Aggregate(["B", "?", "?", "?", "?", "B", "B", Array("B", 2)]),
     "omitted_breakers": Aggregate(["I"]),
@@ -274,9 +274,9 @@ def pack_record(record: dict[str, Any], checkpoints: list[bytes]) -> bytes:
     def get_bit(name: str, bit: int) -> int:
         return (record[name] not in (None, make_default(RECORD_FIELDS[name]))) << bit
 
-    has_timer, is_starting = record["monitor_state"]
+    has_timer, is_starting, is_from_trip_input = record["monitor_state"]
     samples, currents = pack_field("samples"), pack_field("currents")
-    direction = ((7 if samples else record["direction"]) | is_starting << 3 | has_timer << 4
+    direction = ((7 if samples else record["direction"]) | is_starting << 3 | has_timer << 4 | is_from_trip_input << 6
                  | get_bit("breaker_digest", 5) | get_bit("rising_current", 6) | get_bit("cores", 7))
     count = (len(checkpoints) | get_bit("omitted_breakers", 4) | get_bit("end", 5) | get_bit("has_bus_mismatch", 6)
              | get_bit("line_voltages", 7))

@@ -7,14 +7,20 @@
 
 namespace wabp {
 
-enum class CoreCondition : std::uint8_t { single_core, first_core_failed, second_core_failed };
+enum class CoreCondition : std::uint8_t {
+  single_core,
+  first_core_failed,
+  second_core_failed,
+  locked_out,
+  trip_input_failed
+};
 
-/// The conditions of the CT cores of the terminals of list_reported_terminals(). Empty while each has two good cores.
+/// The conditions of the CT cores and breakers of the terminals of list_reported_terminals(). Normally empty.
 struct CoreReport {
   /// For each CoreCondition in turn, one bit for each terminal. Trailing zero bytes are omitted.
   StaticVector<std::uint8_t, 255> bytes;
 
-  /// Has no effect past the capacity, which holds every condition of 680 terminals.
+  /// Has no effect past the capacity, which holds every condition of 408 terminals.
   void add_condition(CoreCondition condition, std::size_t terminal_index, std::size_t terminal_count);
   bool has_condition(CoreCondition condition, std::size_t terminal_index, std::size_t terminal_count) const;
 };

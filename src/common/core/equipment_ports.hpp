@@ -26,6 +26,9 @@ class BreakerDriver {
   virtual ~BreakerDriver() = default;
   /// Never blocks.
   virtual void trip_breaker(TerminalId breaker, Timestamp now) = 0;
+  /// Sets the output that blocks the automatic reclosing of `breaker`. Each trip sets it anew. Never blocks.
+  virtual void set_lockout(TerminalId /*breaker*/, bool /*is_locked_out*/) {}
+  virtual bool has_lockout_output() const { return false; }
   /// Exercises the trip output without opening the breaker, if the equipment has a test mode. Never blocks.
   virtual void test_breaker(TerminalId /*breaker*/, Timestamp /*now*/) {}
   /// Returns whether the latest signal or supervision message could not be sent.

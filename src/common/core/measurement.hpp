@@ -64,6 +64,18 @@ struct CoreMeasurement {
   bool has_samples = false;
 };
 
+/// The trip signals of other relays for one breaker, with one bit for each input.
+struct TripInputs {
+  static constexpr std::size_t kMaxCount = 8;
+
+  std::uint8_t configured = 0;
+  std::uint8_t valid = 0;
+  /// Only valid ones.
+  std::uint8_t asserted = 0;
+
+  bool operator==(const TripInputs&) const = default;
+};
+
 /// The base is the CT's first core.
 struct TerminalMeasurement : CoreMeasurement {
   bool is_breaker_closed = true;
@@ -81,6 +93,7 @@ struct TerminalMeasurement : CoreMeasurement {
   std::uint8_t open_disconnectors = 0;
   /// In a double busbar, StationMonitor sets it to the index of the busbar whose VT the terminal uses.
   std::optional<std::uint32_t> voltage_bus_index;
+  TripInputs trip_inputs{};
 };
 
 /// One substation's instrument readings for one tick, in the order of SubstationConfig::buses and ::terminals.

@@ -63,13 +63,16 @@ struct OperatorOrder {
   StaticVector<char, 120> reason;
   /// Absent for an area, and in the orders of releases up to 0.5.0.
   std::optional<TargetLocation> location;
-  /// Only in an area's setting of release 0.6.0: the AreaConfig::revision that its masters ran.
+  /// In an area's setting of release 0.6.0: the AreaConfig::revision that its masters ran. In a zone's `shadow_on`:
+  /// kInheritedRevision if a rollout derived it from an area's.
   std::uint32_t revision = 0;
   /// If sets_ownership() holds, and in a rollout's copy of a block: the zone's ZoneConfig::ownership_id, or 0.
   std::uint32_t ownership_id = 0;
 
   bool operator==(const OperatorOrder&) const = default;
 };
+
+inline constexpr std::uint32_t kInheritedRevision = 1;
 
 /// Returns whether no master would accept `order` at `now`, because it is dated too far ahead.
 inline bool is_postdated(const OperatorOrder& order, Timestamp now) { return order.issued_at > now + kOrderLifetime; }
@@ -87,6 +90,11 @@ constexpr bool sets_ownership(OrderAction action) {
 /// Returns whether `action` begins a block or a shadow mode.
 constexpr bool is_inhibiting(OrderAction action) {
   return action == OrderAction::block || action == OrderAction::shadow_on;
+}
+
+/// Returns whether `action` ends a block or a shadow mode.
+constexpr bool is_reversal(OrderAction action) {
+  return action == OrderAction::unblock || action == OrderAction::shadow_off;
 }
 
 /// Returns the action that lifts one for which is_inhibiting() holds.

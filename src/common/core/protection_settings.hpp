@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <boost/describe/class.hpp>
 #include <cstdint>
+#include <optional>
 
 #include "common/core/time.hpp"
 
@@ -29,8 +30,10 @@ inline constexpr ZoneSettings kDefaultBusSettings{.slope1_percent = 10, .slope2_
 /// Settings of one substation's direction elements and supervision.
 struct MeasurementSettings {
   Duration breaker_failure_timeout = 120ms;
+  /// How long a breaker must have been closed for its lockout to end. Default: 3 s.
+  std::optional<Duration> lockout_reset{};
 };
-BOOST_DESCRIBE_STRUCT(MeasurementSettings, (), (breaker_failure_timeout))
+BOOST_DESCRIBE_STRUCT(MeasurementSettings, (), (breaker_failure_timeout, lockout_reset))
 
 inline constexpr std::chrono::milliseconds kCheckpointInterval = 32ms;
 inline constexpr Duration kMaxTripDelay = 256ms;

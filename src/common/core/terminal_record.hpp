@@ -203,9 +203,12 @@ using BreakerDigest = std::array<std::uint8_t, 3>;
 
 /// Shows a master what a restart of the substation has lost.
 struct MonitorState {
+  /// False with TerminalFlag::breaker_failed for the stage of a zone in shadow mode, which trips nothing.
   bool has_failure_timer = false;
   /// The process has measured for less than kMaxBridgedGap, and has not replaced a running one.
   bool is_starting = false;
+  /// Only with TerminalRecord::breaker_digest: a trip input from main protection started the timer that has expired.
+  bool is_from_trip_input = false;
 
   bool operator==(const MonitorState&) const = default;
 };

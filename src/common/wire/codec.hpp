@@ -47,6 +47,7 @@ using LengthPrefix = std::conditional_t<(Capacity < 256), std::uint8_t, std::uin
 /// TerminalRecord::direction, in one byte with MonitorState. Its high bits announce the optional fields.
 struct EncodedDirection {
   static constexpr std::uint8_t kHasCoresBit = 1U << 7U;
+  /// With kHasBreakerDigestBit, it is MonitorState::is_from_trip_input instead.
   static constexpr std::uint8_t kHasRisingCurrentBit = 1U << 6U;
   static constexpr std::uint8_t kHasBreakerDigestBit = 1U << 5U;
   static constexpr std::uint8_t kHasFailureTimerBit = 1U << 4U;
@@ -100,8 +101,8 @@ inline void initialize_optional_fields(TerminalRecord& record, const EncodedDire
 
 /// Returns whether the encoding of `record` below decodes. A record from a block may break its rules.
 inline bool is_storable(const TerminalRecord& record) {
-  return !(record.rising_current && record.breaker_digest) && record.end.number <= kMaxZoneSubstations &&
-         record.end.voltage_dip <= EndState::kMaxDip &&
+  return !(record.breaker_digest ? record.rising_current.has_value() : record.monitor_state.is_from_trip_input) &&
+         record.end.number <= kMaxZoneSubstations && record.end.voltage_dip <= EndState::kMaxDip &&
          std::ranges::max(record.end.failure_sides) <= FailureSide::omitted &&
          record.currents.exponent < kUnitSkewFactor && record.unit_skew.code < UnitSkew::kLevelsUs.size() &&
          (!record.samples || record.samples->exponent <= CurrentSamples::kMaxExponent);
@@ -291,7 +292,8 @@ class Encoder {
   void write(EncodedDirection encoded) {
     write(static_cast<std::uint8_t>(
         to_underlying(encoded.direction) | (encoded.has_cores ? EncodedDirection::kHasCoresBit : 0) |
-        (encoded.has_rising_current ? EncodedDirection::kHasRisingCurrentBit : 0) |
+        (encoded.has_rising_current || encoded.monitor_state.is_from_trip_input ? EncodedDirection::kHasRisingCurrentBit
+                                                                                : 0) |
         (encoded.has_breaker_digest ? EncodedDirection::kHasBreakerDigestBit : 0) |
         (encoded.monitor_state.has_failure_timer ? EncodedDirection::kHasFailureTimerBit : 0) |
         (encoded.monitor_state.is_starting ? EncodedDirection::kIsStartingBit : 0)));
@@ -497,7 +499,8 @@ class Decoder {
                (byte & EncodedDirection::kHasRisingCurrentBit) != 0,
                (byte & EncodedDirection::kHasBreakerDigestBit) != 0,
                {(byte & EncodedDirection::kHasFailureTimerBit) != 0, (byte & EncodedDirection::kIsStartingBit) != 0}};
-    check_condition(!encoded.has_rising_current || !encoded.has_breaker_digest);
+    encoded.monitor_state.is_from_trip_input =
+        encoded.has_breaker_digest && std::exchange(encoded.has_rising_current, false);
     if (encoded.direction != EncodedDirection::kHasSamples) {
       check_enumerator(encoded.direction);
     }

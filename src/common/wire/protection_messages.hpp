@@ -100,6 +100,12 @@ struct FarEndRecord {
   TerminalRecord record;
 };
 
+/// From one end of a line or transformer to another, whose records it needs to prove a fault for a trip input.
+struct FarEndRequest {
+  static constexpr std::uint8_t kTypeCode = 21;
+  ZoneId zone{};
+};
+
 /// A datagram from the sender to a substation, which the peer master passes on unchanged.
 struct RelayRequest {
   static constexpr std::uint8_t kTypeCode = 6;
@@ -277,6 +283,6 @@ struct RefusalNotice {
 
 using ProtectionMessage =
     std::variant<Frame, Command, StagedDecision, Acknowledgement, ForwardedEvidence, RelayRequest, MasterHeartbeat,
-                 SubstationHeartbeat, RefusalNotice, DryRun, PathProbe, FarEndRecord>;
+                 SubstationHeartbeat, RefusalNotice, DryRun, PathProbe, FarEndRecord, FarEndRequest>;
 
 }  // namespace wabp

@@ -247,7 +247,7 @@ Timestamp CommandDispatcher::transmit_decision(OpenDecision& decision, const Rol
 
 void CommandDispatcher::apply_orders(const ZoneConfig& zone, ProvenDecision& content) const {
   const OrderTable& table = orders_.get_table();
-  content.is_shadow = table.is_shadow_mode();
+  content.is_shadow = table.is_shadow_mode(zone.id);
   content.blocked_mask.reset();
   for (std::size_t index = 0; index < content.decision.breakers.size(); ++index) {
     if (table.is_blocked(zone.id, content.decision.breakers[index])) {
@@ -273,7 +273,7 @@ bool CommandDispatcher::may_relay(ByteSpan datagram, NodeId substation) {
     const auto zone = std::ranges::find(config_.zones, content->decision.window.zone, &ZoneConfig::id);
     const auto is_forbidden = [&](const ZoneTerminal& breaker) {
       return breaker.substation == substation && content->commands_breaker(breaker.terminal) &&
-             (table.is_shadow_mode() || table.is_blocked(zone->id, breaker.terminal));
+             (table.is_shadow_mode(zone->id) || table.is_blocked(zone->id, breaker.terminal));
     };
     if (!knows_orders || zone == config_.zones.end() || std::ranges::any_of(zone->breakers, is_forbidden)) {
       return false;

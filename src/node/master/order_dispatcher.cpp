@@ -53,11 +53,11 @@ OrderResult OrderDispatcher::submit_order(const SignedOrder& signed_order, Times
   if (!has_valid_time(order, now)) {
     return OrderResult::expired;
   }
-  // A block outlasts its target's removal from the area, so an unblock may name any target. So may a `release` or
+  // An inhibition outlasts its target's removal from the area, so a reversal may name any target. So may a `release` or
   // a `revoke`, which can follow a change of the files.
-  const bool needs_no_target = (order.action == OrderAction::unblock || order.action == OrderAction::release ||
-                                order.action == OrderAction::revoke) &&
-                               order.area == config_.area.id;
+  const bool needs_no_target =
+      (is_reversal(order.action) || order.action == OrderAction::release || order.action == OrderAction::revoke) &&
+      order.area == config_.area.id;
   if ((!needs_no_target && !concerns_substation(order, config_.zones, std::nullopt)) ||
       targets_other_plant(order, config_.zones)) {
     return OrderResult::unknown_target;

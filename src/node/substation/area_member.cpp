@@ -9,7 +9,7 @@ AreaMember::AreaMember(StationServices& station, std::size_t area_index, Timesta
       zones_(make_local_zones(station.config, area_.id)),
       authority_(area_, station.config.id, station.authenticator, station.endpoint, started_at),
       order_receiver_(station, area_, zones_, started_at),
-      executor_(station, area_, zones_, authority_, order_receiver_, started_at),
+      executor_(station, area_, zones_, authority_, order_receiver_, failure_initiator_, started_at),
       coverage_reporter_(station, area_.id),
       refusal_reporter_(station, area_, zones_, executor_, coverage_reporter_, started_at),
       frame_sender_(station, area_, zones_) {}
@@ -89,6 +89,7 @@ void AreaMember::on_records(Tick tick, std::span<const TerminalRecord> records, 
     coverage_reporter_.on_measurement(tick);
   }
   refusal_reporter_.on_records(tick, records);
+  failure_initiator_.on_tick(tick, now);
 }
 
 void AreaMember::on_timer(Timestamp now, Timestamp drained_until) {
@@ -107,6 +108,7 @@ void AreaMember::on_clock_fault(Timestamp now) {
   heartbeat_expected_by_ = {};
   authority_.on_clock_fault(now);
   executor_.reject_waiting_commands(now);
+  failure_initiator_.discard_trips();
   refusal_reporter_.on_clock_fault(now);
   coverage_reporter_.on_clock_fault();
 }
@@ -124,7 +126,7 @@ void AreaMember::send_heartbeats(AlarmSet alarms, Timestamp now) {
       .alarms = alarms,
       .zone_digests = compute_zone_digests(zones_),
       .quiet_interval = coverage_reporter_.get_quiet_interval(),
-      .cores = station_.core_reporter.make_report(area_index_, station_.monitor),
+      .cores = station_.core_reporter.make_report(area_index_, station_),
       .duplicate_master = duplicate && is_master(area_, *duplicate) ? duplicate : std::nullopt,
       .alternate_hashes = list_alternate_hashes(zones_),
       .dry_run = dry_run_executor_.get_result(),

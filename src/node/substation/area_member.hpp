@@ -51,7 +51,8 @@ class AreaMember {
 
   Timestamp get_next_deadline() const { return authority_.get_next_deadline(); }
   Tick get_next_send_tick(Tick tick) const {
-    return has_waiting_command() ? tick + 1ms : frame_sender_.get_next_send_tick(tick);
+    return has_waiting_command() || failure_initiator_.has_pending_trip() ? tick + 1ms
+                                                                          : frame_sender_.get_next_send_tick(tick);
   }
   void add_status(SubstationStatus& status) const;
 
@@ -69,6 +70,7 @@ class AreaMember {
   std::vector<LocalZone> zones_;
   SubstationAuthority authority_;
   OrderReceiver order_receiver_;
+  FailureInitiator failure_initiator_{station_, zones_, order_receiver_};
   CommandExecutor executor_;
   DryRunExecutor dry_run_executor_{station_, area_, zones_, executor_, order_receiver_};
   CoverageReporter coverage_reporter_;

@@ -20,12 +20,13 @@ bool is_expiry(Verdict verdict) { return verdict == Verdict::past_deadline || ve
 
 CommandExecutor::CommandExecutor(StationServices& station, const AreaConfig& area, const std::vector<LocalZone>& zones,
                                  SubstationAuthority& authority, const OrderReceiver& order_receiver,
-                                 Timestamp started_at)
+                                 FailureInitiator& failure_initiator, Timestamp started_at)
     : station_(station),
       area_(area),
       zones_(zones),
       authority_(authority),
       order_receiver_(order_receiver),
+      failure_initiator_(failure_initiator),
       started_at_(started_at),
       executions_(zones.size()) {
   staged_decisions_.reserve(zones.size() * area.masters.size());
@@ -243,7 +244,8 @@ Verdict CommandExecutor::execute_decision(const ProvenDecision& content, Timesta
 
 Verdict CommandExecutor::trip_breakers(const ZoneConfig& zone, const ProvenDecision& content, const Evidence& evidence,
                                        Timestamp now, Timestamp last_timely_time) {
-  if (content.is_shadow || order_receiver_.get_orders().is_shadow_mode()) {
+  if (content.is_shadow || order_receiver_.get_orders().is_shadow_mode(zone.id) || is_shadow_stage(zone, evidence)) {
+    failure_initiator_.on_shadow_trip(zone, content.decision, evidence);
     return Verdict::shadow;
   }
   if (const FarConnection connection = find_far_connection(zone, content.decision, evidence, station_.config,
@@ -268,6 +270,7 @@ Verdict CommandExecutor::trip_breakers(const ZoneConfig& zone, const ProvenDecis
     } else {
       has_tripped = true;
       station_.breaker_driver.trip_breaker(breaker.terminal, now);
+      station_.lockouts.on_trip(breaker.terminal);
       // A breaker that got no signal has not failed, so its timer does not start.
       if (station_.breaker_driver.has_failed_output()) {
         has_failed = true;

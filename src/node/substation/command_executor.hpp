@@ -1,5 +1,6 @@
 #pragma once
 
+#include "node/substation/failure_initiator.hpp"
 #include "node/substation/local_zone.hpp"
 #include "node/substation/order_receiver.hpp"
 #include "node/substation/station_services.hpp"
@@ -14,7 +15,8 @@ namespace wabp {
 class CommandExecutor {
  public:
   CommandExecutor(StationServices& station, const AreaConfig& area, const std::vector<LocalZone>& zones,
-                  SubstationAuthority& authority, const OrderReceiver& order_receiver, Timestamp started_at);
+                  SubstationAuthority& authority, const OrderReceiver& order_receiver,
+                  FailureInitiator& failure_initiator, Timestamp started_at);
 
   /// Adopts `epoch` if the sender proves that it held it.
   std::optional<Verdict> find_epoch_error(const Envelope& envelope, Epoch epoch, const EpochProof& proof,
@@ -96,6 +98,7 @@ class CommandExecutor {
   const std::vector<LocalZone>& zones_;
   SubstationAuthority& authority_;
   const OrderReceiver& order_receiver_;
+  FailureInitiator& failure_initiator_;
   Timestamp started_at_;
   /// In the order of `zones_`.
   std::vector<ExecutionHistory> executions_;

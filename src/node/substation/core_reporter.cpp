@@ -1,5 +1,7 @@
 #include "node/substation/core_reporter.hpp"
 
+#include "node/substation/station_services.hpp"
+
 namespace wabp {
 namespace {
 
@@ -47,18 +49,25 @@ bool CoreReporter::has_failed_core(const StationMonitor& monitor) const {
   return false;
 }
 
-CoreReport CoreReporter::make_report(std::size_t area_index, const StationMonitor& monitor) const {
+CoreReport CoreReporter::make_report(std::size_t area_index, const StationServices& station) const {
   const std::vector<std::size_t>& indices = reported_indices_[area_index];
   CoreReport report;
   for (std::size_t report_index = 0; report_index < indices.size(); ++report_index) {
     const std::size_t index = indices[report_index];
+    if (station.breaker_driver.has_lockout_output() &&
+        station.lockouts.is_locked_out(station.config.terminals[index].get_breaker())) {
+      report.add_condition(CoreCondition::locked_out, report_index, indices.size());
+    }
+    if (station.trip_inputs.has_failed_input(index)) {
+      report.add_condition(CoreCondition::trip_input_failed, report_index, indices.size());
+    }
     if (find_core_count(index).value_or(0) == 0) {
       continue;
     }
     if (core_counts_[index] == 1) {
       report.add_condition(CoreCondition::single_core, report_index, indices.size());
     }
-    if (const auto core = monitor.find_failed_core(index)) {
+    if (const auto core = station.monitor.find_failed_core(index)) {
       report.add_condition(*core == 0 ? CoreCondition::first_core_failed : CoreCondition::second_core_failed,
                            report_index, indices.size());
     }

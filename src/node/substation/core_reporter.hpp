@@ -5,6 +5,8 @@
 
 namespace wabp {
 
+struct StationServices;
+
 /// Tells the masters which terminals have one CT core, and which cores have failed. The number of cores follows from
 /// the measurements, so it is not part of a plan.
 class CoreReporter {
@@ -21,7 +23,7 @@ class CoreReporter {
   }
   bool has_failed_core(const StationMonitor& monitor) const;
   /// `area_index` is in SubstationConfig::areas.
-  CoreReport make_report(std::size_t area_index, const StationMonitor& monitor) const;
+  CoreReport make_report(std::size_t area_index, const StationServices& station) const;
 
  private:
   /// For each terminal, the index of the one that has the inputs of its CT.

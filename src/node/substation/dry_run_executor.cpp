@@ -83,7 +83,7 @@ DryRunVerdict DryRunExecutor::judge_zone(const LocalZone& zone, const DryRun& ru
   if (const std::optional<DryRunVerdict> error = find_evidence_error(zone)) {
     return *error;
   }
-  if (run.is_shadow || order_receiver_.get_orders().is_shadow_mode()) {
+  if (run.is_shadow || order_receiver_.get_orders().is_shadow_mode(zone.config->id)) {
     return {Verdict::shadow};
   }
   const bool is_blocked = std::ranges::any_of(zone.config->breakers, [&](const ZoneTerminal& breaker) {

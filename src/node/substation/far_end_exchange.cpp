@@ -82,6 +82,24 @@ void FarEndExchange::on_command(ZoneId zone, Timestamp deadline) {
   }
 }
 
+void FarEndExchange::request_records(ZoneId zone, MessageSender& sender, Timestamp now) const {
+  const auto end = std::ranges::find(local_ends_, zone, &LocalEnd::zone);
+  for (const NodeId destination : end != local_ends_.end() ? end->destinations : SubstationSet{}) {
+    sender.send_message(destination, FarEndRequest{zone}, now);
+  }
+}
+
+bool FarEndExchange::on_request(NodeId sender, const FarEndRequest& request) {
+  // Outlasts the interval of the requests, and one that is lost.
+  constexpr Duration kRequestedDuration = 9ms;
+  const auto end = std::ranges::find(local_ends_, request.zone, &LocalEnd::zone);
+  if (end == local_ends_.end() || std::ranges::count(as_span(end->destinations), sender) == 0) {
+    return false;
+  }
+  on_command(request.zone, last_tick_ + kRequestedDuration);
+  return true;
+}
+
 bool FarEndExchange::is_command_open(Tick tick) const {
   return std::ranges::any_of(local_ends_, [tick](const LocalEnd& end) { return tick <= end.command_deadline; });
 }

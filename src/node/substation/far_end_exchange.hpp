@@ -24,6 +24,10 @@ class FarEndExchange {
   /// Returns false if `sender` does not have that terminal in one of this substation's branches. An end that measures
   /// no onset, such as an open one, begins to send when a message shows a new differential.
   bool on_message(NodeId sender, const FarEndRecord& message, const RecordHistory& history);
+  /// Asks the far ends of `zone` for their records of the last and the next few ticks.
+  void request_records(ZoneId zone, MessageSender& sender, Timestamp now) const;
+  /// Returns false if `sender` is no far end of that zone.
+  bool on_request(NodeId sender, const FarEndRequest& request);
   void discard_records();
 
   /// Returns nullptr unless the record has been received.

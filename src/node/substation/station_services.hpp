@@ -5,8 +5,10 @@
 #include "common/wire/endpoint.hpp"
 #include "node/substation/core_reporter.hpp"
 #include "node/substation/disturbance_recorder.hpp"
+#include "node/substation/lockout_monitor.hpp"
 #include "node/substation/persistence_interlock.hpp"
 #include "node/substation/record_history.hpp"
+#include "node/substation/trip_input_monitor.hpp"
 #include "node/substation/urgency_detector.hpp"
 #include "protection/measurement/station_monitor.hpp"
 #include "protocol/orders/order_replica.hpp"
@@ -30,6 +32,8 @@ struct StationServices {
   RecordHistory history;
   DisturbanceRecorder recorder{config, log};
   UrgencyDetector urgency_detector{config};
+  TripInputMonitor trip_inputs{config};
+  LockoutMonitor lockouts{config, breaker_driver};
   /// In the order of SubstationConfig::areas.
   std::vector<const OrderReplica*> order_replicas;
 };

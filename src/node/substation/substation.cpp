@@ -70,6 +70,8 @@ bool Substation::on_message(const Envelope& envelope, AreaMember* master_area, c
       member->process_waiting_commands(now_);
     }
     return is_expected;
+  } else if constexpr (std::is_same_v<T, FarEndRequest>) {
+    return station_.far_ends.on_request(envelope.sender, message);
   } else if constexpr (std::is_same_v<T, OrderQuery>) {
     return master_area == nullptr && std::ranges::any_of(members_, [&](const auto& member) {
              return member->on_order_query(envelope.sender, message, now_);
@@ -203,6 +205,8 @@ void Substation::process_measurement(const Measurement& measurement) {
       monitor_measurement(measurement, station_.clock_monitor.is_good() && remaining_step_time_ == Duration{});
   remaining_step_time_ = std::max<Duration>(remaining_step_time_ - 1ms, {});
   station_.history.store_records(measurement.tick, records);
+  station_.trip_inputs.add_measurement(station_.monitor.get_completed(measurement));
+  station_.lockouts.add_measurement(measurement);
   const Urgency urgency =
       station_.urgency_detector.detect_urgency(station_.monitor.get_completed(measurement), records);
   for (const auto& member : members_) {
@@ -234,7 +238,7 @@ bool Substation::is_replaceable() const {
       (station_.monitor.is_picked_up() || std::ranges::any_of(members_, &AreaMember::has_unconfirmed_suspect)) &&
       !station_.monitor.has_bad_quality();
   // A replacement with other breakers must not report the same window with another digest.
-  return !is_disturbed && !station_.monitor.has_breaker_digest() &&
+  return !is_disturbed && !station_.monitor.has_breaker_digest() && !station_.trip_inputs.has_edge() &&
          std::ranges::none_of(members_, [&](const auto& member) {
            return member->has_waiting_command() ||
                   member->has_executed_since(now_ - station_.config.measurement.breaker_failure_timeout -
@@ -298,6 +302,7 @@ void Substation::fill_station_status(SubstationStatus& status) const {
   status.alarms.raise_if(Alarm::bad_measurement, station_.monitor.has_measurement_alarm() ||
                                                      station_.core_reporter.has_failed_core(station_.monitor) ||
                                                      measurement_source_.has_failed_input(now_) ||
+                                                     station_.trip_inputs.has_failed_input() ||
                                                      now_ - last_recorded_tick_ > kHeartbeatInterval);
   status.alarms.raise_if(Alarm::trip_output_failed, station_.breaker_driver.has_failed_output());
   status.duplicate_node = station_.endpoint.find_duplicate_peer(now_);

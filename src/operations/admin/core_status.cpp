@@ -25,7 +25,9 @@ std::map<TerminalId, std::string_view> list_element_names(const std::vector<Zone
 void add_core_status(const AreaCatalog& catalog, const MasterStatus& status, OrderedJson& json) {
   const MasterConfig& config = catalog.get_master();
   std::map<TerminalId, std::string_view> element_names = list_element_names(config.zones);
-  json[kSingleCoreKey] = json[kFailedCoresKey] = OrderedJson::array();
+  for (const char* key : kTerminalListKeys) {
+    json[key] = OrderedJson::array();
+  }
   for (const SubstationLinkStatus& link : status.substations) {
     if (link.cores.bytes.empty() || !link.is_reachable || link.has_config_mismatch) {
       continue;
@@ -35,8 +37,12 @@ void add_core_status(const AreaCatalog& catalog, const MasterStatus& status, Ord
       OrderedJson row = {{"substation", catalog.get_node_name(link.substation)},
                          {"terminal", catalog.get_terminal_name(terminals[index])},
                          {"zone", element_names[terminals[index]]}};
-      if (link.cores.has_condition(CoreCondition::single_core, index, terminals.size())) {
-        json[kSingleCoreKey].push_back(row);
+      for (const auto& [condition, key] : {std::pair(CoreCondition::single_core, kSingleCoreKey),
+                                           {CoreCondition::locked_out, kLockoutsKey},
+                                           {CoreCondition::trip_input_failed, kFailedTripInputsKey}}) {
+        if (link.cores.has_condition(condition, index, terminals.size())) {
+          json[key].push_back(row);
+        }
       }
       for (const auto& [condition, number] :
            {std::pair(CoreCondition::first_core_failed, 1), {CoreCondition::second_core_failed, 2}}) {
@@ -50,7 +56,7 @@ void add_core_status(const AreaCatalog& catalog, const MasterStatus& status, Ord
 }
 
 void merge_core_status(const std::vector<OrderedJson>& statuses, OrderedJson& summary) {
-  for (const char* key : {kSingleCoreKey, kFailedCoresKey}) {
+  for (const char* key : kTerminalListKeys) {
     std::set<std::string> listed_rows;
     summary[key] = OrderedJson::array();
     for (const OrderedJson& status : statuses) {

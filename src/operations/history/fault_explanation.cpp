@@ -29,6 +29,9 @@ OrderedJson describe_record(const AreaCatalog& catalog, const TerminalRecord& re
   if (record.end.is_isolated) {
     description["flags"].push_back("disconnector_open");
   }
+  if (record.monitor_state.is_from_trip_input) {
+    description["flags"].push_back("timer_from_trip_input");
+  }
   if (record.is_ct_unverified()) {
     description["flags"].push_back("ct_unverified");
   }
@@ -156,7 +159,7 @@ OrderedJson make_timeline(const FaultHistory& fault) {
   }
   for (const RefusalEntry& entry : fault.get_entries<RefusalEntry>()) {
     if (entry.refusal.reason == RefusalReason::cleared_by_main) {
-      add_step(entry.time, entry.reporter, get_name(entry.refusal.reason), "isolated within the trip delay");
+      add_step(entry.time, entry.reporter, get_name(entry.refusal.reason), "interrupted within the trip delay");
       continue;
     }
     const auto names = fault.catalog->get_node_names(entry.refusal.substations);

@@ -165,8 +165,8 @@ OrderedJson MasterClient::fetch_verified_status() const {
   if (!status.contains("name") || status["name"] != get_name()) {
     throw std::runtime_error(fmt::format("another node answers at {}", to_string(find_http_address(config_))));
   }
-  // After a package upgrade, masters of release 0.4.0 may still run.
-  for (const char* key : {kSingleCoreKey, kFailedCoresKey}) {
+  // After a package upgrade, masters of an earlier release may still run.
+  for (const char* key : kTerminalListKeys) {
     status.emplace(key, OrderedJson::array());
   }
   return status;

@@ -258,7 +258,7 @@ OrderReport wait_for_effect(const MasterClients& masters, Acceptances acceptance
   if (order.action == OrderAction::trip_test && !report.is_confirmed && lacks_holder(fetch_area(masters, order.area))) {
     report.text += "No master holds authority, so no path can pass.\n";
   }
-  if (order.action == OrderAction::unblock || order.action == OrderAction::shadow_off) {
+  if (is_reversal(order.action)) {
     report.text += describe_remaining_orders(acceptances.front());
   }
   return report;

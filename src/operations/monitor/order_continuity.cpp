@@ -162,10 +162,15 @@ class OrderContinuityCheck {
     return entry->second;
   }
 
+  /// Also finds the shadow mode that an operator has given to a zone.
   const OperatorOrder* find_block(AreaId area, OrderScope scope, std::uint32_t target) {
     const std::optional<RolloutState>& state = read_state(area);
     const OperatorOrder* order = state ? state->find_order({area, OrderAction::block, scope, target}) : nullptr;
-    return order != nullptr && is_inhibiting(order->action) ? order : nullptr;
+    if (order != nullptr && is_inhibiting(order->action)) {
+      return order;
+    }
+    order = state ? state->find_order({area, OrderAction::shadow_on, scope, target}) : nullptr;
+    return order != nullptr && is_inhibiting(order->action) && order->revision != kInheritedRevision ? order : nullptr;
   }
 
   void reject_block(AreaId area, OrderScope scope, std::uint32_t target, std::string_view problem) {
@@ -181,7 +186,7 @@ class OrderContinuityCheck {
 
   static constexpr std::string_view kGoneAdvice =
       "the new plan does not have that element. If it was renamed, pass --rename OLD NEW; if it was removed, lift the "
-      "block with `wabp unblock` first";
+      "block with `wabp unblock` first, or the shadow mode with `wabp shadow off`";
 
   const MasterClients& masters_;
   RolloutFiles files_;

@@ -49,8 +49,9 @@ class OrderDistribution {
   }
 
   OrderReport execute_orders() {
+    const bool is_target_reversal = is_reversal(order_.action) && order_.scope != OrderScope::area;
     std::future<std::set<AreaId>> blocking_query;
-    if (order_.action == OrderAction::unblock && order_.scope != OrderScope::area) {
+    if (is_target_reversal) {
       blocking_query = std::async(std::launch::async, fetch_blocking_areas, std::cref(masters_), order_);
     }
     add_recipients(target_.areas);
@@ -63,7 +64,7 @@ class OrderDistribution {
     // With one time of issue, all areas put two concurrent commands in the same sequence.
     order_.issued_at = read_system_time();
     execute_in_areas(areas);
-    if (order_.scope == OrderScope::zone && order_.action == OrderAction::block && report_.is_moved) {
+    if (order_.scope == OrderScope::zone && is_inhibiting(order_.action) && report_.is_moved) {
       redirect_zone_block(areas);
     }
     if (order_.scope == OrderScope::area && is_inhibiting(order_.action)) {
@@ -81,11 +82,10 @@ class OrderDistribution {
       report_.is_moved |= report_.is_confirmed && has_planned_zones() &&
                           !own_all_tripping_zones(report_.storing_masters, TerminalId{order_.target});
     }
-    if (order_.action == OrderAction::unblock && report_.is_confirmed && report_.concerned_count == 0) {
+    if (is_target_reversal && report_.is_confirmed && report_.concerned_count == 0) {
       execute_in_new_owners();
     }
-    if (order_.action == OrderAction::unblock && report_.is_confirmed && report_.concerned_count == 0 &&
-        blocking_areas.empty()) {
+    if (is_target_reversal && report_.is_confirmed && report_.concerned_count == 0 && blocking_areas.empty()) {
       add_failure(fmt::format("no running master that answers has the {}", get_name(order_.scope)));
     }
     return report_;
@@ -113,7 +113,7 @@ class OrderDistribution {
 
   /// Returns the target's areas. While a rollout is pending, a block goes to those that run the target.
   std::set<AreaId> find_running_areas() {
-    if (order_.scope == OrderScope::area || order_.action != OrderAction::block) {
+    if (order_.scope == OrderScope::area || !is_inhibiting(order_.action)) {
       return target_.areas;
     }
     if (list_owners().empty()) {

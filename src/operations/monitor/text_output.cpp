@@ -111,7 +111,8 @@ std::string format_areas(const OrderedJson& document, std::size_t row_limit) {
     }
     const std::size_t unprotected_count = area["unprotected_zones"].size();
     has_omitted_rows |= std::max({unprotected_count, area["unreachable_substations"].size(),
-                                  area["failed_cores"].size(), area["single_core_terminals"].size()}) > row_limit;
+                                  area["failed_cores"].size(), area["single_core_terminals"].size(),
+                                  area["locked_out_breakers"].size(), area["failed_trip_inputs"].size()}) > row_limit;
     rows.push_back(
         {{"area", area["area"]},
          {"state", area["state"]},
@@ -131,6 +132,8 @@ std::string format_areas(const OrderedJson& document, std::size_t row_limit) {
          format_section("Unreachable substations", collect_rows(areas, "unreachable_substations", row_limit)) +
          format_section("Unprotected zones", collect_rows(areas, "unprotected_zones", row_limit),
                         {"area", "zone_id", "zone", "kind", "health", "inhibition", "substations"}) +
+         format_section("Locked-out breakers", collect_rows(areas, "locked_out_breakers", row_limit)) +
+         format_section("Failed trip inputs", collect_rows(areas, "failed_trip_inputs", row_limit)) +
          format_section("Failed CT cores", collect_rows(areas, "failed_cores", row_limit)) +
          format_section("Terminals with one CT core", collect_rows(areas, "single_core_terminals", row_limit)) +
          (has_omitted_rows ? fmt::format("Lists show {} rows for each area; --all shows every row.\n", row_limit) : "");

@@ -71,7 +71,8 @@ Equipment open_equipment(const SubstationDaemonConfig& config) {
   Equipment equipment = open_source(config.substation, config.equipment);
   if (const auto& positions = config.equipment.goose_positions) {
     const auto source =
-        std::make_shared<GoosePositionSource>(config.substation, positions->inputs, equipment.measurement_source);
+        std::make_shared<GoosePositionSource>(config.substation, positions->inputs, equipment.measurement_source,
+                                              positions->trip_inputs.value_or(std::vector<GoosePositionInput>{}));
     equipment.measurement_source = source;
     equipment.pollables.push_back(std::make_shared<FrameReceiver>(positions->interface, EtherType::goose, source));
   }
@@ -115,7 +116,9 @@ void validate_equipment(const SubstationDaemonConfig& config) {
     source = open_source(config.substation, equipment).measurement_source;
   }
   if (equipment.goose_positions) {
-    const GoosePositionSource positions(config.substation, equipment.goose_positions->inputs, source);
+    const GoosePositionSource positions(
+        config.substation, equipment.goose_positions->inputs, source,
+        equipment.goose_positions->trip_inputs.value_or(std::vector<GoosePositionInput>{}));
   }
   if (equipment.goose_trips) {
     const GooseTripDriver driver(config.substation, *equipment.goose_trips, {}, {}, {});

@@ -122,10 +122,16 @@ struct GooseTripConfig {
   /// Default: `gocb_ref` with the suffix "Test", and `appid`.
   std::optional<std::string> test_gocb_ref;
   std::optional<std::uint16_t> test_appid;
+  /// Adds a control block with each breaker's lockout, in the order of `terminals`.
+  std::optional<std::string> lockout_gocb_ref;
+  /// Default: `dat_set` with the suffix "Lockout", and `appid`.
+  std::optional<std::string> lockout_dat_set;
+  std::optional<std::uint16_t> lockout_appid;
 };
 BOOST_DESCRIBE_STRUCT(GooseTripConfig, (),
                       (interface, destination, appid, vlan_id, vlan_priority, gocb_ref, dat_set, go_id, conf_rev,
-                       terminals, pulse, min_interval, max_interval, sends_test_frames, test_gocb_ref, test_appid))
+                       terminals, pulse, min_interval, max_interval, sends_test_frames, test_gocb_ref, test_appid,
+                       lockout_gocb_ref, lockout_dat_set, lockout_appid))
 
 struct GoosePositionInput {
   /// The breaker. Empty with `disconnector`.
@@ -146,8 +152,10 @@ BOOST_DESCRIBE_STRUCT(GoosePositionInput, (), (terminal, gocb_ref, conf_rev, ent
 struct GoosePositionConfig {
   std::string interface;
   std::vector<GoosePositionInput> inputs;
+  /// Each is a boolean that is true while a relay trips the breaker of `terminal`.
+  std::optional<std::vector<GoosePositionInput>> trip_inputs;
 };
-BOOST_DESCRIBE_STRUCT(GoosePositionConfig, (), (interface, inputs))
+BOOST_DESCRIBE_STRUCT(GoosePositionConfig, (), (interface, inputs, trip_inputs))
 
 /// Has exactly one of `simulated`, `sampled_values` and `comtrade`.
 struct EquipmentConfig {

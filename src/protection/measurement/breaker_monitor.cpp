@@ -80,24 +80,64 @@ PhaseSet find_weak_infeed_poles(const ThreePhase& current, const BreakerConditio
 }  // namespace
 
 void BreakerMonitor::on_trip(std::optional<Tick> window_start, Timestamp time, TripPhases phases) {
-  const PhaseSet faulted_phases{phases.to_ulong()};
-  tripped_at_ = time;
+  if (get_external_trip().value_or(ExternalTrip{}).is_shadow) {
+    discard_trip();
+  }
   if (window_start) {
     window_start_ = window_start;
+    is_window_executed_ = true;
   }
+  start_timer(time, compute_expiry(time), phases, window_start.has_value()).was_closed |= is_position_closed_;
+}
+
+bool BreakerMonitor::on_external_trip(std::optional<Tick> window_start, Tick tick, TripPhases phases,
+                                      const ExternalTrip& trip) {
+  PhaseSet interrupted_poles;
+  for (std::size_t pole = 0; pole < interrupted_poles.size(); ++pole) {
+    interrupted_poles[pole] = tick >= last_current_ticks_[pole] + kInterruptionTime;
+  }
+  const PhaseSet identified_phases{phases.to_ulong()};
+  const PhaseSet faulted_phases = identified_phases.any() ? identified_phases : PhaseSet{}.set();
+  // After a single-pole clearing, a phase that was wrongly taken as faulted still carries load.
+  if ((faulted_phases & ~interrupted_poles).none() ||
+      (interrupted_poles.count() == 1 && (interrupted_poles & identified_phases).any())) {
+    return false;
+  }
+  const Tick expiry = std::max(compute_expiry(trip.started_at), tick + 1ms);
+  const bool is_shadow_timer = get_external_trip().value_or(ExternalTrip{}).is_shadow;
+  if (is_shadow_timer && !trip.is_shadow) {
+    discard_trip();
+  } else if (timer_ && (trip.is_shadow || timer_->has_failed || timer_->returned_at || timer_->expiry <= expiry)) {
+    return true;
+  }
+  if (window_start && !window_start_) {
+    window_start_ = window_start;
+    is_window_executed_ = false;
+  }
+  FailureTimer& timer = start_timer(tick, expiry, phases, window_start.has_value());
+  timer.expiry = expiry;
+  timer.was_closed = true;
+  timer.external_trip = trip;
+  return true;
+}
+
+BreakerMonitor::FailureTimer& BreakerMonitor::start_timer(Timestamp time, Tick expiry, TripPhases phases,
+                                                          bool is_own_element) {
+  const PhaseSet faulted_phases{phases.to_ulong()};
+  tripped_at_ = time;
   if (!timer_ || timer_->returned_at) {
-    timer_ = FailureTimer{compute_expiry(time), to_tick(time)};
+    timer_ = FailureTimer{expiry, to_tick(time)};
     peak_currents_pu_ = {};
   }
-  const bool may_be_single_pole = window_start && faulted_phases.count() == 1;
+  const bool may_be_single_pole = is_own_element && faulted_phases.count() == 1;
   for (std::size_t pole = 0; pole < faulted_phases.size(); ++pole) {
     if (faulted_phases[pole] || !may_be_single_pole) {
-      timer_->pole_expiries[pole] = std::min(timer_->pole_expiries[pole], compute_expiry(time));
+      timer_->pole_expiries[pole] = std::min(timer_->pole_expiries[pole], expiry);
     }
   }
   timer_->faulted_phases |= faulted_phases;
   timer_->possibly_faulted_phases = (phases >> faulted_phases.size()).to_ulong();
-  timer_->was_closed |= is_position_closed_;
+  return *timer_;
 }
 
 Tick BreakerMonitor::compute_expiry(Timestamp start) const {

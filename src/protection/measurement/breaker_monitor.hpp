@@ -19,6 +19,15 @@ struct BreakerConditions {
   const RedundantReading* redundant_reading = nullptr;
 };
 
+/// A trip that wabp has not sent to the breaker.
+struct ExternalTrip {
+  /// The timeout counts from this tick.
+  Tick started_at;
+  bool is_from_input = false;
+  /// The stage must trip nothing.
+  bool is_shadow = false;
+};
+
 /// One breaker's poles, its last trip and its breaker-failure timer. The position input may be absent, late or wrong,
 /// so only a pole's current proves that it has interrupted or closed again.
 class BreakerMonitor {
@@ -29,6 +38,8 @@ class BreakerMonitor {
   /// `window_start` is set if the trip is for a fault on the terminal's own element. `phases` is empty if they are
   /// unknown.
   void on_trip(std::optional<Tick> window_start, Timestamp time, TripPhases phases = {});
+  /// The same at `tick`, for an earlier `trip`. Returns false, without an effect, if the fault has been interrupted.
+  bool on_external_trip(std::optional<Tick> window_start, Tick tick, TripPhases phases, const ExternalTrip& trip);
   /// Stops the breaker-failure timer and discards the tripped window.
   void discard_trip();
   /// Returns whether the breaker has just closed again, or flashed over, after a trip of its own element.
@@ -45,7 +56,9 @@ class BreakerMonitor {
 
   bool has_timer() const { return timer_.has_value(); }
   /// Returns the start of the window for which the breaker was recently tripped, until that trip ends.
-  std::optional<Tick> get_window_start() const { return window_start_; }
+  std::optional<Tick> get_window_start() const { return is_window_executed_ ? window_start_ : std::nullopt; }
+  /// Returns nullopt unless such a trip has set the timer's expiry.
+  std::optional<ExternalTrip> get_external_trip() const { return timer_ ? timer_->external_trip : std::nullopt; }
   /// Returns the timer's expiry while a faulted pole carries current after it. It is the same at every tick of one
   /// failure.
   std::optional<Tick> get_suspected_failure_start() const {
@@ -109,8 +122,11 @@ class BreakerMonitor {
     bool is_return_unresolved = false;
     /// A faulted pole is proven to conduct the tripped fault's current at the latest tick.
     bool is_current_confirmed = false;
+    std::optional<ExternalTrip> external_trip{};
   };
 
+  /// Starts the timer unless it runs, and gives the tripped poles `expiry` unless they have an earlier one.
+  FailureTimer& start_timer(Timestamp time, Tick expiry, TripPhases phases, bool is_own_element);
   Tick compute_expiry(Timestamp start) const;
   bool is_retention_over(Tick tick) const;
   void update_poles(Tick tick, const TerminalMeasurement& measurement, double load_pu);
@@ -176,6 +192,8 @@ class BreakerMonitor {
   /// For each pole, the largest current since the timer started.
   std::array<double, 3> peak_currents_pu_{};
   PhaseSet open_poles_;
+  /// A command has tripped the breaker for `window_start_`.
+  bool is_window_executed_ = false;
   bool is_position_closed_ = true;
   bool conducts_while_open_ = false;
   bool lacks_tick_currents_ = false;

@@ -72,12 +72,10 @@ std::size_t BusMonitor::get_history_length(const std::vector<Terminal>& terminal
   return length;
 }
 
-void BusMonitor::on_trip(std::size_t terminal_index, const Window& window, Timestamp time, TripPhases phases) {
-  for (Terminal& terminal : terminals_) {
-    if (terminal.index == terminal_index) {
-      terminal.monitor.on_trip(window, time, phases);
-    }
-  }
+bool BusMonitor::on_trip(std::size_t terminal_index, const Window& window, Timestamp time, TripPhases phases,
+                         const std::optional<ExternalTrip>& external) {
+  const auto terminal = std::ranges::find(terminals_, terminal_index, &Terminal::index);
+  return terminal != terminals_.end() && terminal->monitor.on_trip(window, time, phases, external);
 }
 
 void BusMonitor::discard_trips() {

@@ -25,7 +25,8 @@ class BusMonitor {
   void update_records(const Measurement& measurement, bool is_clock_good, std::span<const TapCorrection> taps,
                       std::span<TerminalRecord> records);
   /// Has no effect if SubstationConfig::terminals[`terminal_index`] is on another bus section.
-  void on_trip(std::size_t terminal_index, const Window& window, Timestamp time, TripPhases phases);
+  bool on_trip(std::size_t terminal_index, const Window& window, Timestamp time, TripPhases phases,
+               const std::optional<ExternalTrip>& external);
   void discard_trips();
   void prefetch_state() const;
   /// Returns nothing for a terminal of another bus section.

@@ -100,7 +100,8 @@ EndMonitor::EndMonitor(const SubstationConfig& config) : terminals_(config.termi
     const std::size_t first_index = ends_.size();
     std::uint8_t number = 0;
     for (const ZoneEnd& zone_end : zone.get_ends()) {
-      End end{.number = ++number,
+      End end{.zone = zone.id,
+              .number = ++number,
               .element_end_count = zone.get_ends().size(),
               .checkpoint_count = std::max(get_checkpoint_count(zone.settings),
                                            get_checkpoint_count(zone.alternate_settings.value_or(zone.settings)))};
@@ -280,7 +281,7 @@ std::optional<FailureSide> EndMonitor::find_failure_side(std::size_t terminal_in
   if (!terminal.end_index) {
     return FailureSide::connected;
   }
-  if (records[terminal_index].has_flag(TerminalFlag::tripped)) {
+  if (terminal.is_tripped(records[terminal_index])) {
     // A partial trip has commanded every far breaker that is connected to the fault.
     return terminal.was_trip_partial ? FailureSide::omitted : FailureSide::connected;
   }
@@ -318,7 +319,7 @@ void EndMonitor::update_failure(std::size_t terminal_index, const Measurement& m
   }
   // The VT is on the tripped side, unless the terminal's own element was tripped. An open pole separates it then.
   const bool has_far_side_voltage =
-      record.is_usable() && (record.has_flag(TerminalFlag::tripped) ||
+      record.is_usable() && (terminal.is_tripped(record) ||
                              get_min_magnitude(measurement.terminals[terminal_index].current) > kMinPoleCurrentPu);
   record.end.voltage_dip =
       has_far_side_voltage

@@ -21,8 +21,10 @@ class EndMonitor {
   void update_records(const Measurement& measurement, const OppositeTerminals& opposites,
                       std::span<TerminalRecord> records);
   /// `is_partial`: the decision omitted some of its zone's breakers.
-  void on_trip(std::size_t terminal_index, bool is_partial) {
-    terminals_[terminal_index].was_trip_partial = is_partial;
+  void on_trip(std::size_t terminal_index, ZoneId zone, bool is_partial) {
+    Terminal& terminal = terminals_[terminal_index];
+    terminal.was_trip_partial = is_partial;
+    terminal.was_element_tripped = terminal.end_index && ends_[*terminal.end_index].zone == zone;
   }
   void reset_state();
 
@@ -38,6 +40,7 @@ class EndMonitor {
     std::vector<std::size_t> level_terminals;
     /// Those of them that face another line or transformer.
     std::vector<std::size_t> other_branch_terminals;
+    ZoneId zone{};
     std::uint8_t number = 0;
     /// Indexes into `ends_` of the element's other ends in this substation.
     std::vector<std::size_t> local_ends;
@@ -96,8 +99,14 @@ class EndMonitor {
     std::size_t bus_index = 0;
     std::optional<std::size_t> end_index;
     bool was_trip_partial = false;
+    bool was_element_tripped = false;
     /// Those of the present breaker failure, which must be the same at each of its ticks.
     std::optional<std::array<FailureSide, 2>> failure_sides;
+
+    /// Returns whether wabp or, by a trip input, main protection has tripped the breaker for the terminal's element.
+    bool is_tripped(const TerminalRecord& record) const {
+      return record.has_flag(TerminalFlag::tripped) || (record.monitor_state.is_from_trip_input && was_element_tripped);
+    }
   };
 
   static void update_history(const End& end, const Measurement& measurement, std::span<const TerminalRecord> records,

@@ -142,27 +142,31 @@ void StationMonitor::update_breaker_digests() {
     }
     if (record.breaker_digest) {
       record.rising_current.reset();
+    } else {
+      record.monitor_state.is_from_trip_input = false;
     }
   }
 }
 
-void StationMonitor::on_trip(TerminalId breaker, const Window& window, Timestamp time, TripPhases phases,
-                             bool is_partial) {
+bool StationMonitor::on_trip(TerminalId breaker, const Window& window, Timestamp time, TripPhases phases,
+                             bool is_partial, const std::optional<ExternalTrip>& external) {
   std::size_t index = std::ranges::find(records_, breaker, &TerminalRecord::terminal) - records_.begin();
   if (index == records_.size()) {
-    return;
+    return false;
   }
   // The timer runs in the terminal that bounds the tripped zone.
   if (const auto opposite = opposites_.find_opposite(index);
       opposite && std::ranges::count(terminal_zones_[*opposite], window.zone) > 0) {
     index = *opposite;
   }
-  if (window.stage == 1) {
-    end_monitor_.on_trip(index, is_partial);
-  }
+  bool has_timer = false;
   for (BusMonitor& bus : buses_) {
-    bus.on_trip(index, window, time, phases);
+    has_timer |= bus.on_trip(index, window, time, phases, external);
   }
+  if (has_timer && window.stage == 1) {
+    end_monitor_.on_trip(index, window.zone, is_partial);
+  }
+  return has_timer;
 }
 
 void StationMonitor::discard_trips() { std::ranges::for_each(buses_, &BusMonitor::discard_trips); }

@@ -38,9 +38,10 @@ class StationMonitor {
   void skip_startup() { remaining_startup_time_ = {}; }
 
   /// Starts the breaker-failure timer of `breaker`, which was tripped for `window` at `time`. `phases` is
-  /// empty if they are unknown. `is_partial`: the decision omitted some of the zone's breakers.
-  void on_trip(TerminalId breaker, const Window& window, Timestamp time, TripPhases phases = {},
-               bool is_partial = false);
+  /// empty if they are unknown. `is_partial`: the decision omitted some of the zone's breakers. Returns
+  /// false if the breaker has interrupted the fault since an `external` trip.
+  bool on_trip(TerminalId breaker, const Window& window, Timestamp time, TripPhases phases = {},
+               bool is_partial = false, const std::optional<ExternalTrip>& external = std::nullopt);
   /// Stops every breaker-failure timer.
   void discard_trips();
 

@@ -135,8 +135,14 @@ TerminalMonitor::TerminalMonitor(const SubstationConfig& config, const TerminalC
   }
 }
 
-void TerminalMonitor::on_trip(const Window& window, Timestamp time, TripPhases phases) {
-  breaker_.on_trip(window.zone == element_zone_ ? std::optional(window.start) : std::nullopt, time, phases);
+bool TerminalMonitor::on_trip(const Window& window, Timestamp time, TripPhases phases,
+                              const std::optional<ExternalTrip>& external) {
+  const std::optional<Tick> window_start = window.zone == element_zone_ ? std::optional(window.start) : std::nullopt;
+  if (external) {
+    return breaker_.on_external_trip(window_start, to_tick(time), phases, *external);
+  }
+  breaker_.on_trip(window_start, time, phases);
+  return true;
 }
 
 void TerminalMonitor::update_invalid_record(Tick tick, const TerminalMeasurement& measurement, TerminalRecord& record) {
@@ -336,7 +342,9 @@ void TerminalMonitor::update_since(Tick tick, Direction direction, TerminalRecor
   const std::optional<Tick> window_start = breaker_.get_window_start();
   record.set_flag(TerminalFlag::breaker_failed, failure_start.has_value());
   record.set_flag(TerminalFlag::tripped, window_start.has_value());
-  record.monitor_state.has_failure_timer = breaker_.has_timer();
+  const ExternalTrip trip = failure_start ? breaker_.get_external_trip().value_or(ExternalTrip{}) : ExternalTrip{};
+  record.monitor_state.has_failure_timer = breaker_.has_timer() && !trip.is_shadow;
+  record.monitor_state.is_from_trip_input = trip.is_from_input;
   record.since_age_ms = encode_age(tick, failure_start.value_or(window_start.value_or(direction_since_)));
 }
 

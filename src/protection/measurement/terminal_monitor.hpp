@@ -53,7 +53,8 @@ class TerminalMonitor {
  public:
   TerminalMonitor(const SubstationConfig& config, const TerminalConfig& terminal);
 
-  void on_trip(const Window& window, Timestamp time, TripPhases phases);
+  /// See StationMonitor::on_trip().
+  bool on_trip(const Window& window, Timestamp time, TripPhases phases, const std::optional<ExternalTrip>& external);
   void discard_trip() { breaker_.discard_trip(); }
   bool has_failure_timer() const { return breaker_.has_timer(); }
 

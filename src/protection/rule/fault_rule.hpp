@@ -42,6 +42,11 @@ inline RuleResult evaluate_zone(ZoneId zone, ZoneKind kind, const ZoneSettings& 
 /// Returns whether the complete `records` of a branch exceed its characteristic, or that of make_reporting_settings().
 bool has_reportable_mismatch(const ZoneSettings& settings, ZoneRecords records);
 
+/// Returns whether `evidence`, which trips `zone`, is that of a breaker failure after a trip in shadow mode.
+inline bool is_shadow_stage(const ZoneConfig& zone, const Evidence& evidence) {
+  return zone.kind == ZoneKind::breaker_failure && !evidence.records.front().record.monitor_state.has_failure_timer;
+}
+
 /// Returns the instant from which nothing executes for `window`.
 Timestamp get_window_close_time(const Window& window, const ZoneSettings& settings, const TimingSettings& timing);
 

@@ -87,6 +87,9 @@ void TripDelayTimer::update_fault(Tick tick, ZoneRecords records, bool is_operat
     if (records[index]->has_flag(TerminalFlag::breaker_closed)) {
       fault_.closed_terminals.set(index);
     }
+    if (std::bitset<kPhaseCount>(records[index]->currents.overcurrent_phases).any()) {
+      fault_.overcurrent_terminals.set(index);
+    }
     if (records[index]->has_flag(TerminalFlag::breaker_failed)) {
       fault_.failed_terminals.set(index);
     }
@@ -101,7 +104,7 @@ bool TripDelayTimer::is_fault_interrupted(ZoneRecords records) const {
     if (fault_.failed_terminals[index] || !record.has_flag(TerminalFlag::breaker_closed)) {
       has_opened |= fault_.closed_terminals[index];
     } else if (record.has_flag(TerminalFlag::undervoltage)) {
-      may_be_masked = true;
+      may_be_masked |= fault_.overcurrent_terminals[index];
     } else if (has_open_pole(record)) {
       return true;
     }

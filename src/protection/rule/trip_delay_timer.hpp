@@ -27,8 +27,10 @@ class TripDelayTimer {
     Tick first_tick;
     Tick last_tick;
     Tick first_operating_tick = Tick::max();
-    /// By index in ZoneConfig::terminals: those that have been closed, and those that have reported a breaker failure.
+    /// By index in ZoneConfig::terminals: those that have been closed, had an overcurrent, and reported a breaker
+    /// failure.
     std::bitset<kMaxZoneTerminals> closed_terminals{};
+    std::bitset<kMaxZoneTerminals> overcurrent_terminals{};
     std::bitset<kMaxZoneTerminals> failed_terminals{};
   };
 

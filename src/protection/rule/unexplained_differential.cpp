@@ -44,12 +44,21 @@ PhaseDifferential remove_shunt_current(ZoneRecords records, std::span<const Phas
   }
   const double voltage_pu = get_magnitude(highest_voltage);
   shunt_bound_pu *= (is_voltage_missing ? 1 : voltage_pu / kMaxVoltagePu) / kCurrentUnitsPerPu;
+  const Phasor current_sum = std::accumulate(currents.begin(), currents.end(), Phasor{});
   double power_pu = 0;
+  double sum_power_pu = 0;
   for (std::size_t index = 0; index < currents.size(); ++index) {
     const Phasor voltage = records[index]->line_voltages.value_or(LineVoltages{}).get_phasor(phase);
     // An open pole or a failed VT does not show the line's voltage.
     const bool is_line_voltage = get_magnitude(voltage - highest_voltage) < voltage_pu / 2;
     power_pu += project_phasor(currents[index], is_line_voltage ? voltage : highest_voltage);
+    sum_power_pu = std::max(sum_power_pu, project_phasor(current_sum, is_line_voltage ? voltage : highest_voltage));
+  }
+  // The ends' powers include the series losses of a through fault. The sum of their currents does not, but is less
+  // exact.
+  if (std::ranges::any_of(records,
+                          [phase](const auto* end) { return (end->currents.overcurrent_phases >> phase & 1U) != 0; })) {
+    power_pu = std::min(power_pu, sum_power_pu);
   }
   const double active_pu = voltage_pu > 0 ? power_pu / voltage_pu : 0;
   const auto [operate_pu, restraint_pu] = differential;

@@ -67,7 +67,8 @@ bool have_same_setting(const OperatorOrder& first, const OperatorOrder& second) 
 }
 
 bool lifts_zone_shadow_mode(const OperatorOrder& area_order, const OperatorOrder& zone_order) {
-  return area_order.action == OrderAction::shadow_off && area_order.issued_at > zone_order.issued_at;
+  return area_order.action == OrderAction::shadow_off && area_order.issued_at > zone_order.issued_at &&
+         zone_order.revision == kInheritedRevision;
 }
 
 bool is_later_order(const SignedOrder& first, const SignedOrder& second, AreaId area) {
@@ -146,7 +147,7 @@ void OrderTable::update_zone_inhibition(const ZoneConfig& zone) {
     zone_inhibitions_[zone.id] = {&zone, Alarm::rollout_awaits_commit};
   } else if (ownership != nullptr && ownership->order.action == OrderAction::release) {
     zone_inhibitions_[zone.id] = {&zone, Alarm::rollout_awaits_files};
-  } else if (shadow != nullptr && is_inhibiting(shadow->order.action) &&
+  } else if (shadow != nullptr && is_inhibiting(shadow->order.action) && !targets_other_plant(shadow->order, zones_) &&
              (area_shadow == nullptr || !lifts_zone_shadow_mode(area_shadow->order, shadow->order))) {
     zone_inhibitions_[zone.id] = {&zone, Alarm::shadow_mode};
   }
@@ -263,7 +264,8 @@ void OrderTable::on_timer(Timestamp now) {
 
 bool OrderTable::is_blocked(ZoneId zone, TerminalId breaker) const {
   return has_block(OrderScope::area, 0) || has_block(OrderScope::zone, to_underlying(zone)) ||
-         has_block(OrderScope::breaker, to_underlying(breaker)) || find_zone_inhibition(zone);
+         has_block(OrderScope::breaker, to_underlying(breaker)) ||
+         find_zone_inhibition(zone).value_or(Alarm::shadow_mode) != Alarm::shadow_mode;
 }
 
 bool OrderTable::has_block(OrderScope scope, std::uint32_t target) const {

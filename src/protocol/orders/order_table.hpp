@@ -33,7 +33,8 @@ void for_each_concerned_breaker(const OperatorOrder& order, const std::vector<Zo
 /// Does not compare the orders' areas.
 bool have_same_setting(const OperatorOrder& first, const OperatorOrder& second);
 
-/// Returns whether `area_order`, on an area's shadow mode, ends `zone_order`, which a rollout gave to one of its zones.
+/// Returns whether `area_order`, on an area's shadow mode, ends `zone_order`. It ends only one that a rollout derived
+/// from an area's shadow mode.
 bool lifts_zone_shadow_mode(const OperatorOrder& area_order, const OperatorOrder& zone_order);
 
 /// Returns whether `first` takes precedence over `second` in `area`. One command gives its orders to several areas with
@@ -77,7 +78,9 @@ class OrderTable {
   std::size_t get_capacity() const { return settings_.capacity(); }
 
   bool is_shadow_mode() const { return is_shadow_mode_; }
-  /// Also true if find_zone_inhibition() has a value.
+  /// Returns whether the area or `zone` alone is in shadow mode.
+  bool is_shadow_mode(ZoneId zone) const { return is_shadow_mode_ || find_zone_inhibition(zone) == Alarm::shadow_mode; }
+  /// Also true if find_zone_inhibition() has another value than Alarm::shadow_mode.
   bool is_blocked(ZoneId zone, TerminalId breaker) const;
   bool has_block(OrderScope scope, std::uint32_t target) const;
   bool has_inhibition() const { return is_shadow_mode_ || !block_keys_.empty() || !zone_inhibitions_.empty(); }

@@ -194,6 +194,7 @@ void RolloutProcedure::add_setting_orders(const MovedZone& zone, Side side, Orde
     }
     setting.action = inhibition ? setting.action : get_reversal(setting.action);
     setting.reason = inhibition ? quote_order(*inhibition).reason : setting.reason;
+    setting.revision = inhibition ? inhibition->revision : 0;
     setting.location = find_target_location(setting, area_zones);
     setting.ownership_id = config.ownership_id.value_or(0);
     batch.orders.push_back(setting);

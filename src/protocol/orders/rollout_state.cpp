@@ -87,7 +87,8 @@ OperatorOrder narrow_area_order(const OperatorOrder& order, ZoneId zone) {
                          .scope = OrderScope::zone,
                          .target = to_underlying(zone),
                          .operator_name = order.operator_name,
-                         .reason = order.reason};
+                         .reason = order.reason,
+                         .revision = order.action == OrderAction::shadow_on ? kInheritedRevision : 0};
   prepend_reason(fmt::format("{} of area {}{}", get_name(order.action), to_underlying(order.area),
                              order.reason.empty() ? "" : ": "),
                  narrowed);

@@ -12,6 +12,7 @@ constexpr int kMaxFaultIntervalMs = 900;
 /// A failed master has recovered after this time.
 constexpr int kMasterFailureIntervalMs = 1500;
 constexpr int kMasterOutageMs = 400;
+constexpr int kShadowLeadMs = 200;
 /// The breakers open up to this long before `local_clear_ms`.
 constexpr int kOpeningSpreadMs = 17;
 
@@ -29,6 +30,7 @@ toml::table draw_main_protection(ScenarioBuilder& builder, int delay_ms, bool is
     const bool is_permanent = builder.draw_bernoulli(0.4);
     keys.insert("reclose_after_ms", builder.draw_integer(200, 600));
     keys.insert("permanent", is_permanent);
+    keys.insert("obeys_lockout", builder.draw_bernoulli(0.5));
     keys.insert("fails_at_reclose", is_permanent && !has_failed && builder.draw_bernoulli(0.3));
     if (!has_failed && builder.draw_bernoulli(0.5)) {
       keys.insert("type", "ag");
@@ -36,6 +38,18 @@ toml::table draw_main_protection(ScenarioBuilder& builder, int delay_ms, bool is
     }
   }
   return keys;
+}
+
+/// Fails a trip input: one of the fault's own from before its inception, or another line's during the fault.
+void add_input_failure(ScenarioBuilder& builder, int fault_ms, const std::string& fault_name) {
+  toml::table keys{{"kind", builder.draw_choice({"trip_input_stuck", "trip_input_stuck", "trip_input_lost"})},
+                   {"duration_ms", builder.draw_log_uniform(5, 3000)}};
+  const bool is_own = builder.draw_bernoulli(0.3);
+  if (is_own) {
+    keys.insert("target", "terminal:" + fault_name);
+  }
+  builder.add_event(std::max(0, fault_ms + (is_own ? -builder.draw_integer(20, 200) : builder.draw_integer(0, 60))),
+                    "instrument_failure", std::move(keys));
 }
 
 /// Fails a master at a drawn instant from the inception until after the trip delay.
@@ -69,7 +83,16 @@ std::string generate_backup_duty_scenario(std::uint64_t seed, const AreaSizes& a
     const std::string_view element = builder.draw_choice({"line", "line", "line", "line", "bus", "transformer"});
     toml::table keys = draw_main_protection(builder, delay_ms, element == "line");
     keys.insert("element", element);
-    builder.add_fault(at_ms, std::move(keys));
+    const std::string name = builder.add_fault(at_ms, std::move(keys));
+    if (at_ms > 0 && builder.draw_bernoulli(0.3)) {
+      add_input_failure(builder, at_ms, name);
+    }
+    if (at_ms > kShadowLeadMs && builder.draw_bernoulli(0.03)) {
+      builder.add_event(at_ms - builder.draw_integer(-delay_ms, kShadowLeadMs), "shadow_on",
+                        toml::table{{"target", "terminal:" + name},
+                                    {"scope", element == "bus" ? "bus" : "zone"},
+                                    {"duration_ms", builder.draw_integer(100, 800)}});
+    }
     if (has_master_failures && at_ms >= next_failure_ms) {
       add_master_failure(builder, at_ms, delay_ms);
       next_failure_ms = at_ms + kMasterFailureIntervalMs;

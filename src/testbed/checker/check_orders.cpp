@@ -9,6 +9,9 @@
 namespace wabp {
 namespace {
 
+/// The longest time from the start of a breaker-failure timer until its stage.
+constexpr Duration kMaxFailureTimerAge = 500ms;
+
 bool is_same_setting(const OperatorOrder& first, const OperatorOrder& second) {
   const auto get_key = [](const OperatorOrder& order) {
     const bool is_block = order.action == OrderAction::block || order.action == OrderAction::unblock;
@@ -201,16 +204,30 @@ class OrderCheck {
     return match == inhibitions_.end() ? nullptr : &*match;
   }
 
+  /// Returns whether `zone` is the failure of a breaker of a zone that `inhibition` puts in shadow mode.
+  bool follows_shadow_trip(const Inhibition& inhibition, const ZoneConfig& zone) const {
+    return zone.kind == ZoneKind::breaker_failure && inhibition.record->order.action == OrderAction::shadow_on &&
+           std::ranges::any_of(analysis_.description.topology.zones, [&](const ZoneConfig& other) {
+             return other.kind != ZoneKind::breaker_failure &&
+                    std::ranges::count(other.terminals, zone.terminals.at(0)) > 0 &&
+                    inhibition.includes_breaker(other, zone.terminals.at(0).terminal);
+           });
+  }
+
   bool may_inhibit(const Inhibition& inhibition, const ZoneConfig& zone, const CommandResult& command) const {
     const AreaConfig& area = analysis_.get_area(zone.area);
     const OperatorOrder& order = inhibition.record->order;
-    const Timestamp earliest_send = command.true_time - area.timing.window_length;
+    const bool is_shadow_stage = follows_shadow_trip(inhibition, zone);
+    const Timestamp earliest_send =
+        command.true_time - area.timing.window_length - (is_shadow_stage ? kMaxFailureTimerAge : 0ms);
     const auto is_included = [&](const ZoneTerminal& breaker) {
-      return breaker.substation == command.result.substation && inhibition.includes_breaker(zone, breaker.terminal);
+      return is_shadow_stage ||
+             (breaker.substation == command.result.substation && inhibition.includes_breaker(zone, breaker.terminal));
     };
     const auto has_taken_effect = [&](const OrderRecord* reversal) {
       const NodeId master = get_epoch_master(area, command.result.epoch);
-      return reversal->confirmed_at.value_or(kNever) < earliest_send && is_bound(master, *reversal, earliest_send);
+      return reversal->confirmed_at.value_or(kNever) < earliest_send &&
+             (is_shadow_stage || is_bound(master, *reversal, earliest_send));
     };
     return (order.action == OrderAction::shadow_on) == (command.result.verdict == Verdict::shadow) &&
            order.issued_at <= command.true_time + analysis_.get_ordering_tolerance(zone.id) &&

@@ -50,9 +50,7 @@ class OutcomeCheck {
         refusals_(analysis),
         coverage_(analysis, collect_all_logs(analysis.record)) {
     for (const BreakerOperation& operation : analysis.record.grid.breaker_operations) {
-      if (operation.origin == TripOrigin::wabp) {
-        trips_.emplace(operation.breaker, operation.tripped_at);
-      }
+      (operation.origin == TripOrigin::wabp ? trips_ : relay_trips_).emplace(operation.breaker, operation.tripped_at);
     }
   }
 
@@ -89,16 +87,26 @@ class OutcomeCheck {
   bool is_breaker_failure_due(const Demand& demand) const {
     const TerminalId breaker = analysis_.get_failed_breaker(analysis_.get_zone(demand.zone));
     const Timestamp latest_trip = demand.span.until - MeasurementSettings{}.breaker_failure_timeout - kReportTime;
-    const auto trip = trips_.lower_bound({breaker, demand.span.from});
+    const auto& trips = was_tripped_in_shadow_mode(demand, breaker) ? relay_trips_ : trips_;
+    const auto trip = trips.lower_bound({breaker, demand.span.from});
     const InjectedFault& fault = analysis_.record.grid.faults[demand.fault_index];
     // The grid simulator frees the breaker after the first period.
     const bool was_stuck_closed =
         std::ranges::count(report_.faults[demand.fault_index].necessary_breakers, breaker) > 0 &&
         demand.span.from <= fault.periods.front().from;
-    return was_stuck_closed && trip != trips_.end() && *trip <= std::pair(breaker, latest_trip) &&
+    return was_stuck_closed && trip != trips.end() && *trip <= std::pair(breaker, latest_trip) &&
            has_carried_current(breaker,
                                {trip->second + MeasurementSettings{}.breaker_failure_timeout, demand.span.until}) &&
            feasibility_.can_detect_breaker_failure(demand);
+  }
+
+  /// Returns whether the substation of `breaker` inhibited the fault's first stage, and no order ended shadow mode. A
+  /// local relay's trip then counts as wabp's.
+  bool was_tripped_in_shadow_mode(const Demand& demand, TerminalId breaker) const {
+    const FaultReport& fault = report_.faults[demand.fault_index];
+    const auto is_other_order = [](const OrderRecord& record) { return record.order.action != OrderAction::shadow_on; };
+    return fault.inhibition == Verdict::shadow && std::ranges::count(fault.necessary_breakers, breaker) > 0 &&
+           std::ranges::none_of(analysis_.record.orders, is_other_order);
   }
 
   /// Returns whether the stuck `breaker` carried current for one cycle of `span`. Another fault can take all of it.
@@ -363,6 +371,7 @@ class OutcomeCheck {
   RefusalIndex refusals_;
   CoverageIndex coverage_;
   std::set<std::pair<TerminalId, Timestamp>> trips_;
+  std::set<std::pair<TerminalId, Timestamp>> relay_trips_;
 };
 
 }  // namespace

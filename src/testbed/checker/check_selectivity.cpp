@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <set>
 
 #include "testbed/checker/outage_effects.hpp"
 #include "testbed/checker/promise_checks.hpp"
@@ -6,6 +7,11 @@
 
 namespace wabp {
 namespace {
+
+/// A tick, and a clock that drifts by 5,000 ppm.
+constexpr Duration kTimerTolerance = 2ms;
+/// Exceeds the time from any trip to its breaker-failure stage.
+constexpr Duration kMaxTimerAge = 1s;
 
 void report_late_signals(const RunAnalysis& analysis, std::span<const LateTripSignal> late_signals, Report& report) {
   if (late_signals.empty()) {
@@ -62,12 +68,62 @@ void check_zone_membership(const RunAnalysis& analysis, const Window& window, co
   }
 }
 
+/// A breaker has not failed until a whole timeout after its first trip for the fault, by wabp or by a local relay.
+void check_failure_timeouts(const RunAnalysis& analysis, Report& report) {
+  std::set<std::pair<TerminalId, Timestamp>> trips;
+  for_each_trip(analysis.record, [&](const BreakerOperation& operation, const TripSignal& signal) {
+    trips.emplace(operation.breaker, signal.sent_at);
+  });
+  for (const BreakerOperation& operation : analysis.record.grid.breaker_operations) {
+    trips.emplace(operation.breaker, operation.tripped_at);
+  }
+  for (const Demand& demand : analysis.demands) {
+    for (const IndexedWindow* window :
+         demand.kind == DemandKind::breaker_failure ? demand.windows : std::vector<const IndexedWindow*>{}) {
+      const TerminalId breaker = analysis.get_failed_breaker(analysis.get_zone(demand.zone));
+      const Duration timeout =
+          MeasurementSettings{}.breaker_failure_timeout - kTimerTolerance - analysis.get_delivery_tolerance();
+      for (const CommandResult& execution : window->second.executions) {
+        const auto trip = trips.lower_bound({breaker, execution.true_time - kMaxTimerAge});
+        if (execution.result.verdict == Verdict::executed &&
+            (trip == trips.end() || *trip > std::pair(breaker, execution.true_time - timeout))) {
+          add_violation(report, Promise::p6, "{}, less than a breaker-failure timeout after that breaker's trip",
+                        analysis.format_execution(window->first, execution));
+        }
+      }
+    }
+  }
+}
+
+/// The grid simulator runs ahead, so it knows of a lockout only this long after its trip.
+constexpr Duration kLockoutLead = 50ms;
+
+/// A recloser that obeys lockouts closes no breaker that wabp has tripped.
+void check_lockouts(const RunAnalysis& analysis, Report& report) {
+  for (const InjectedFault& fault : analysis.record.grid.faults) {
+    for (const BreakerOperation& operation : fault.automatic_reclose_at
+                                                 ? std::span(analysis.record.grid.breaker_operations)
+                                                 : std::span<const BreakerOperation>()) {
+      const TimeSpan span{fault.periods.front().from, *fault.automatic_reclose_at - kLockoutLead};
+      if (operation.origin == TripOrigin::wabp && span.contains(operation.tripped_at) &&
+          std::ranges::count(fault.necessary_breakers, operation.breaker) >
+              std::ranges::count(fault.locked_out_breakers, operation.breaker) &&
+          !analysis.get_timeline(analysis.get_substation(operation.breaker)).is_down(span)) {
+        add_violation(report, Promise::p4, "breaker {} was tripped at {}, and reclosed without a lockout",
+                      analysis.get_terminal_name(operation.breaker), analysis.format_time(operation.tripped_at));
+      }
+    }
+  }
+}
+
 }  // namespace
 
 void check_selectivity(const RunAnalysis& analysis, Report& report) {
   std::vector<LateTripSignal> late_signals = find_late_trip_signals(analysis.record);
   std::erase_if(late_signals, [&](const LateTripSignal& late) { return is_delayed_by_outage(analysis, late.signal); });
   report_late_signals(analysis, late_signals, report);
+  check_failure_timeouts(analysis, report);
+  check_lockouts(analysis, report);
   for (const IndexedWindow* window : analysis.unmatched_windows) {
     check_healthy_zone(analysis, *window, late_signals, report);
   }

@@ -94,6 +94,7 @@ ReportJson make_fault_json(const RunFacts& facts, const InjectedFault& fault, co
           {"miss_stage", convert_optional(result.miss_stage, get_name<MissStage>)},
           {"necessary_breakers", convert_items(result.necessary_breakers, get_terminal_name)},
           {"tripped_breakers", convert_items(result.tripped_breakers, get_terminal_name)},
+          {"locked_out_breakers", convert_items(fault.locked_out_breakers, get_terminal_name)},
           {"stuck_breaker", convert_optional(fault.stuck_breaker, get_terminal_name)},
           {"cleared_by", get_name(period.cleared_by)},
           {"clearing_time_ms",

@@ -44,6 +44,7 @@ class GridReplica final : public Pollable {
   void simulate_step(Tick step_end);
   void apply_input(const ScenarioStart& start) { simulator_.start_scenario(start.time_zero); }
   void apply_input(const BreakerTrip& trip) { simulator_.trip_breaker(trip.breaker, trip.received_at); }
+  void apply_input(const BreakerLockout& lockout) { simulator_.lock_out_breaker(lockout.breaker); }
   void apply_input(const ClockErrorChange& change) { pending_clock_changes_.emplace(change.error.since, change); }
   void apply_input(const EventCancellation& /*cancellation*/) { simulator_.cancel_pending_events(); }
   void update_clock_offsets(Timestamp now);

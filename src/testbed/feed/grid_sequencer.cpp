@@ -66,7 +66,10 @@ void GridSequencer::on_trip(const FeedTrip& trip, const ReceivedDatagram& receiv
       get_terminal(plan_, trip.breaker).substation != trip.substation) {
     return;
   }
-  if (known_trips_.emplace(trip.tripped_at, trip.breaker).second) {
+  const bool is_new = known_trips_.emplace(trip.tripped_at, trip.breaker, trip.is_lockout).second;
+  if (is_new && trip.is_lockout) {
+    append_input(BreakerLockout{trip.breaker});
+  } else if (is_new) {
     trip_signals_.push_back({trip.breaker, trip.tripped_at, received.received_at});
     append_input(BreakerTrip{trip.breaker, received.received_at});
   }

@@ -48,7 +48,7 @@ class GridSequencer final : public Pollable {
   /// From a replica that has applied the whole log.
   std::optional<Tick> idle_until_;
   std::map<std::optional<AreaId>, Subscriber> subscribers_;
-  std::set<std::pair<Timestamp, TerminalId>> known_trips_;
+  std::set<std::tuple<Timestamp, TerminalId, bool>> known_trips_;
   std::deque<TripSignal> trip_signals_;
   bool is_cancelled_ = false;
   Timestamp next_seal_at_;

@@ -30,7 +30,12 @@ struct EventCancellation {
   static constexpr std::uint8_t kTypeCode = 4;
 };
 
-using InputAction = std::variant<ScenarioStart, BreakerTrip, ClockErrorChange, EventCancellation>;
+struct BreakerLockout {
+  static constexpr std::uint8_t kTypeCode = 5;
+  TerminalId breaker{};
+};
+
+using InputAction = std::variant<ScenarioStart, BreakerTrip, ClockErrorChange, EventCancellation, BreakerLockout>;
 
 /// One entry of the sequencer's log. The scenario and this log determine the state of the grid.
 struct SequencedInput {

@@ -62,6 +62,17 @@ void saturate_terminal(PowerSystem& system, TerminalId terminal, const FaultActi
   system.timeline.schedule_after(kSaturationLength, [&system, terminal] { system.publisher.end_saturation(terminal); });
 }
 
+/// It is not recorded, because it excuses no miss.
+void start_trip_input_failure(PowerSystem& system, TerminalId breaker, const InstrumentFailureAction& action) {
+  const SimulatedTripInput state = action.kind == InstrumentFailureKind::trip_input_lost ? SimulatedTripInput::invalid
+                                                                                         : SimulatedTripInput::asserted;
+  system.publisher.set_trip_input(breaker, state, true);
+  if (action.duration) {
+    system.timeline.schedule_after(
+        *action.duration, [&system, breaker, state] { system.publisher.set_trip_input(breaker, state, false); });
+  }
+}
+
 }  // namespace
 
 void start_power_swing(PowerSystem& system, AreaId area, Duration duration) {
@@ -96,6 +107,10 @@ void start_overload(PowerSystem& system, AreaId area, Duration duration) {
 }
 
 void start_instrument_failure(PowerSystem& system, TerminalId terminal, const InstrumentFailureAction& action) {
+  if (action.kind == InstrumentFailureKind::trip_input_stuck || action.kind == InstrumentFailureKind::trip_input_lost) {
+    start_trip_input_failure(system, terminal, action);
+    return;
+  }
   const auto set_gain = [&system, terminal, kind = action.kind,
                          core_index = system.core_random.draw_index(kMaxCoreCount),
                          distortion = system.next_distortion++](const ThreePhase& gain) {

@@ -7,6 +7,11 @@ namespace {
 
 /// From clearance until disconnectors isolate a stuck breaker.
 constexpr Duration kStuckBreakerIsolationDelay = 50ms;
+/// A relay holds its trip for this long, and until its elements have reset.
+constexpr Duration kMinTripDuration = 100ms;
+constexpr Duration kRelayResetTime = 20ms;
+/// From a reclose that a lockout has blocked until an operator closes the breaker.
+constexpr Duration kManualCloseDelay = 500ms;
 /// The documented current detector of the breaker-failure stage, 0.05 pu, plus measurement noise.
 constexpr double kDetectableBreakerCurrentPu = 0.06;
 
@@ -102,6 +107,7 @@ void FaultInjector::schedule_primary_relays(const std::shared_ptr<ActiveFault>& 
           breaker, TripOrigin::primary_relay, system_.timeline.get_present(),
           std::min(system_.switchgear.get_opening_time(breaker), *action.local_clear - relay_time),
           is_single_pole && !is_feeder(get_terminal(system_.plan, breaker)));
+      assert_trip_input(detected, breaker);
     }
   });
 }
@@ -109,6 +115,9 @@ void FaultInjector::schedule_primary_relays(const std::shared_ptr<ActiveFault>& 
 void FaultInjector::schedule_backup_relays(const std::shared_ptr<ActiveFault>& fault) {
   schedule_while_active(fault, kZone2Delay, [this](ActiveFault& lasting) {
     trip_by_backup_relay(lasting.breakers);
+    for (const TerminalId breaker : lasting.breakers) {
+      assert_trip_input(lasting, breaker);
+    }
     // The far ends' zone 2 covers a dead station's buses, and only their zone 3 its other lines.
     if (!lasting.short_circuit.site.branch) {
       trip_by_backup_relay(find_remote_breakers(lasting.breakers));
@@ -132,6 +141,13 @@ void FaultInjector::schedule_while_active(const std::shared_ptr<ActiveFault>& fa
       handler(*active_fault);
     }
   });
+}
+
+void FaultInjector::assert_trip_input(ActiveFault& fault, TerminalId breaker) {
+  if (system_.solver.is_breaker_closed(breaker) && !system_.switchgear.is_unpowered(breaker)) {
+    fault.asserted_inputs.emplace_back(breaker, system_.timeline.get_present());
+    system_.publisher.set_trip_input(breaker, SimulatedTripInput::asserted, true);
+  }
 }
 
 void FaultInjector::trip_by_backup_relay(const std::vector<TerminalId>& breakers) {
@@ -218,6 +234,13 @@ void FaultInjector::end_period(const ActiveFault& fault) {
   InjectedFault& record = system_.record.faults[fault.record_index];
   record.periods.back().until = system_.timeline.get_present();
   record.periods.back().cleared_by = system_.switchgear.find_opening_origin(fault.isolating_breakers);
+  for (const auto& [breaker, tick] : fault.asserted_inputs) {
+    system_.timeline.schedule_at(
+        std::max<Timestamp>(tick + kMinTripDuration, system_.timeline.get_present() + kRelayResetTime),
+        [this, terminal = breaker] {
+          system_.publisher.set_trip_input(terminal, SimulatedTripInput::asserted, false);
+        });
+  }
   const bool is_first_period = record.periods.size() == 1;
   if (is_first_period && record.stuck_breaker) {
     const TerminalId terminal = *record.stuck_breaker;
@@ -231,6 +254,8 @@ void FaultInjector::end_period(const ActiveFault& fault) {
   }
   if (is_first_period && fault.action->reclose_after) {
     system_.timeline.schedule_after(*fault.action->reclose_after, [this, fault] { reclose_element(fault); });
+  } else if (is_first_period && record.stuck_breaker) {
+    system_.timeline.schedule_after(kStuckBreakerIsolationDelay, [this, fault] { set_isolating(fault, false); });
   } else {
     set_isolating(fault, false);
   }
@@ -238,11 +263,20 @@ void FaultInjector::end_period(const ActiveFault& fault) {
 
 void FaultInjector::reclose_element(const ActiveFault& fault) {
   set_isolating(fault, false);
-  for (const TerminalId breaker : system_.record.faults[fault.record_index].necessary_breakers) {
+  InjectedFault& record = system_.record.faults[fault.record_index];
+  if (fault.action->obeys_lockout) {
+    record.automatic_reclose_at = system_.timeline.get_present();
+  }
+  for (const TerminalId breaker : record.necessary_breakers) {
+    if (fault.action->obeys_lockout && system_.switchgear.is_locked_out(breaker)) {
+      record.locked_out_breakers.push_back(breaker);
+      start_open_end(system_, breaker, kManualCloseDelay);
+    }
     system_.switchgear.close_breaker(breaker);
   }
-  if (fault.action->permanent) {
+  if (fault.action->permanent && record.locked_out_breakers.size() < record.necessary_breakers.size()) {
     ActiveFault next_period = fault;
+    next_period.asserted_inputs.clear();
     next_period.is_reclosed = true;
     next_period.is_extinguished = false;
     next_period.pickup_multiple = next_period.pickup_integral_ms = 0;

@@ -37,6 +37,8 @@ class FaultInjector {
     std::vector<TerminalId> breakers;
     /// Those, and the breakers around a stuck one.
     std::vector<TerminalId> isolating_breakers;
+    /// The breakers whose trip input is asserted, once for each trip, with its tick.
+    std::vector<std::pair<TerminalId, Tick>> asserted_inputs;
     bool is_reclosed = false;
     bool is_extinguished = false;
     /// The CTs are selected by the first solution with the fault.
@@ -56,6 +58,8 @@ class FaultInjector {
   /// Calls `action` after `delay`, unless the period has ended.
   void schedule_while_active(const std::shared_ptr<ActiveFault>& fault, Duration delay,
                              std::function<void(ActiveFault&)> action);
+  /// The input falls after the fault has ended.
+  void assert_trip_input(ActiveFault& fault, TerminalId breaker);
   void trip_by_backup_relay(const std::vector<TerminalId>& breakers);
   /// Returns the breakers behind those of `breakers` that are closed without a DC supply, up to the first with one.
   std::vector<TerminalId> find_remote_breakers(std::vector<TerminalId> breakers) const;

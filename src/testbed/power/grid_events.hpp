@@ -24,8 +24,16 @@ BOOST_DESCRIBE_ENUM(FaultType, abc, ag, bc, bcg)
 enum class FaultRelation : std::uint8_t { same, parallel, adjacent };
 BOOST_DESCRIBE_ENUM(FaultRelation, same, parallel, adjacent)
 
-enum class InstrumentFailureKind : std::uint8_t { vt_fuse, ct_open, ct_reversed, wrong_position };
-BOOST_DESCRIBE_ENUM(InstrumentFailureKind, vt_fuse, ct_open, ct_reversed, wrong_position)
+enum class InstrumentFailureKind : std::uint8_t {
+  vt_fuse,
+  ct_open,
+  ct_reversed,
+  wrong_position,
+  trip_input_stuck,
+  trip_input_lost
+};
+BOOST_DESCRIBE_ENUM(InstrumentFailureKind, vt_fuse, ct_open, ct_reversed, wrong_position, trip_input_stuck,
+                    trip_input_lost)
 
 /// What the fault rule assumes of a CT with one core.
 inline constexpr std::uint8_t kDefaultMinTimeToSaturateMs = 4;
@@ -60,6 +68,8 @@ struct FaultAction {
   bool single_pole = false;
   /// Primary relays do not operate after the reclose onto a permanent fault.
   bool fails_at_reclose = false;
+  /// The reclose omits each breaker that wabp has locked out.
+  bool obeys_lockout = false;
 
   bool has_named_plant() const { return !element_name.empty() || !stuck_breaker_name.empty(); }
 };

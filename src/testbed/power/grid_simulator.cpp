@@ -293,6 +293,10 @@ void GridSimulator::trip_breaker(TerminalId breaker, Timestamp now) {
   implementation_->system_.switchgear.trip_breaker(breaker, TripOrigin::wabp, now);
 }
 
+void GridSimulator::lock_out_breaker(TerminalId breaker) {
+  implementation_->system_.switchgear.lock_out_breaker(breaker);
+}
+
 void GridSimulator::set_clock_offset(NodeId substation, Duration offset) {
   implementation_->system_.publisher.set_clock_offset(substation, offset);
 }

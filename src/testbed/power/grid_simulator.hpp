@@ -50,6 +50,8 @@ class GridSimulator {
   Tick get_horizon() const;
 
   void trip_breaker(TerminalId breaker, Timestamp now);
+  /// Drives the breaker's recloser to lockout, until the breaker next closes.
+  void lock_out_breaker(TerminalId breaker);
   /// Makes the next advance_to() emit an update that carries `offset`, the total error of the substation's clock.
   void set_clock_offset(NodeId substation, Duration offset);
 

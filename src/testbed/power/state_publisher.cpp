@@ -65,6 +65,9 @@ ChannelState StatePublisher::CurrentChannel::advance_state(double dc_decay, Phas
   state.is_breaker_closed = is_breaker_closed;
   state.open_disconnectors = open_disconnectors;
   state.ct_condition = encode_condition();
+  if (invalid_input_count + asserted_input_count > 0) {
+    state.trip_input = invalid_input_count > 0 ? SimulatedTripInput::invalid : SimulatedTripInput::asserted;
+  }
   return state;
 }
 
@@ -153,6 +156,12 @@ std::uint8_t StatePublisher::read_open_disconnectors(const CurrentChannel& chann
     }
   }
   return bits;
+}
+
+void StatePublisher::set_trip_input(TerminalId breaker, SimulatedTripInput state, bool is_present) {
+  CurrentChannel& channel = modify_channel(breaker);
+  (state == SimulatedTripInput::invalid ? channel.invalid_input_count : channel.asserted_input_count) +=
+      is_present ? 1 : -1;
 }
 
 void StatePublisher::set_feeder_fault_current(TerminalId terminal, const ThreePhase& current) {

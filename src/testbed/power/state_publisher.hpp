@@ -36,6 +36,8 @@ class StatePublisher {
   /// While an error is present, the disconnector's position reads inverted. Errors are counted. Returns the breaker of
   /// a terminal that has this position as an input, if any has.
   std::optional<TerminalId> set_position_error(SwitchIndex disconnector, bool is_present);
+  /// Begins or ends one cause of `state` of the breaker's trip input. An invalid input is not asserted.
+  void set_trip_input(TerminalId breaker, SimulatedTripInput state, bool is_present);
   /// Adds the current of a fault behind the terminal's CT, which the solver has on the bus.
   void set_feeder_fault_current(TerminalId terminal, const ThreePhase& current);
   /// Makes currents jump at each step.
@@ -66,6 +68,8 @@ class StatePublisher {
     /// In the order of TerminalConfig::disconnectors.
     std::vector<SwitchIndex> disconnectors;
     std::uint8_t open_disconnectors = 0;
+    int asserted_input_count = 0;
+    int invalid_input_count = 0;
     int saturation_count = 0;
     double saturating_current_pu = 0;
     std::uint8_t min_time_to_saturate_ms = 0;

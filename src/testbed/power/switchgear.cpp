@@ -116,6 +116,7 @@ void Switchgear::move_breaker(TerminalId terminal, bool is_closed) {
   breaker.changed_at = timeline_.get_present();
   disturbances_.push_back({breaker.changed_at, breaker.changed_at, terminal});
   breaker.is_opening = false;
+  breaker.is_locked_out &= !is_closed;
   ++breaker.change_count;
   solver_.set_breaker_closed(terminal, is_closed);
 }

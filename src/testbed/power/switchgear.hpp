@@ -46,6 +46,9 @@ class Switchgear {
   /// Opens a breaker or disconnector until further notice, or closes it. A breaker that isolates a fault closes when
   /// its element returns to service. Returns whether the switch had been in the other state.
   bool operate_switch(ConnectionIndex connection, bool is_closed);
+  /// It lasts until the breaker next closes.
+  void lock_out_breaker(TerminalId terminal) { breakers_[to_underlying(terminal)].is_locked_out = true; }
+  bool is_locked_out(TerminalId terminal) const { return breakers_[to_underlying(terminal)].is_locked_out; }
   void set_condition(TerminalId terminal, BreakerCondition condition, bool is_present);
 
   /// Returns whether the breaker has been closed for kSettlingTime, and is neither opening nor next to a fault.
@@ -69,6 +72,7 @@ class Switchgear {
     /// Invalidates a trip that was pending when the breaker last moved.
     std::uint32_t change_count = 0;
     bool is_opening = false;
+    bool is_locked_out = false;
     std::array<int, 4> condition_counts{};
 
     bool has_condition(BreakerCondition condition) const { return condition_counts[to_underlying(condition)] > 0; }

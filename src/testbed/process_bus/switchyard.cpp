@@ -18,6 +18,7 @@ constexpr Duration kPositionInterval = 100ms;
 /// A breaker acts on the rising edge, so the pulse ends before it has opened and can reclose.
 constexpr Duration kTripPulse = 30ms;
 constexpr const char* kPositionReference = "YARDCTRL/LLN0$GO$Pos";
+constexpr const char* kLockoutReference = "WABPPROT/LLN0$GO$Lockouts";
 
 std::string get_sv_id(std::size_t stream_index) { return "MU" + std::to_string(stream_index); }
 
@@ -111,6 +112,11 @@ EquipmentConfig make_process_bus_config(const SubstationConfig& substation, cons
   for (const DisconnectorInput& input : list_disconnectors(substation)) {
     positions.inputs.push_back({"", kPositionReference, 1, positions.inputs.size(), std::nullopt, input.name});
   }
+  auto& trip_inputs = positions.trip_inputs.emplace();
+  for (const std::size_t index : list_wired_terminals(substation)) {
+    trip_inputs.push_back(
+        {substation.terminals[index].name, kPositionReference, 1, positions.inputs.size() + 2 * trip_inputs.size()});
+  }
   std::size_t waveform_index = streams.inputs.size();
   for (const std::size_t input_index : list_second_cores(substation, feed)) {
     streams.inputs[input_index].second_sv_id = get_sv_id(waveform_index / kWaveformsPerStream);
@@ -120,7 +126,8 @@ EquipmentConfig make_process_bus_config(const SubstationConfig& substation, cons
           .goose_trips = GooseTripConfig{.interface = interface,
                                          .gocb_ref = "WABPPROT/LLN0$GO$Trips",
                                          .dat_set = "WABPPROT/LLN0$Trips",
-                                         .pulse = kTripPulse},
+                                         .pulse = kTripPulse,
+                                         .lockout_gocb_ref = kLockoutReference},
           .goose_positions = positions};
 }
 
@@ -130,6 +137,7 @@ Switchyard::Switchyard(const SubstationConfig& substation, const SimulatedEquipm
       wired_terminals_(list_wired_terminals(substation)),
       disconnectors_(list_disconnectors(substation)),
       trip_signals_(wired_terminals_.size()),
+      lockout_signals_(wired_terminals_.size()),
       position_pdu_{
           .gocb_ref = kPositionReference,
           .time_allowed_to_live_ms = 10 * kPositionInterval / 1ms,
@@ -137,7 +145,7 @@ Switchyard::Switchyard(const SubstationConfig& substation, const SimulatedEquipm
           .go_id = kPositionReference,
           .st_num = 0,
           .conf_rev = 1,
-          .num_dat_set_entries = static_cast<std::uint32_t>(wired_terminals_.size() + disconnectors_.size())} {
+          .num_dat_set_entries = static_cast<std::uint32_t>(3 * wired_terminals_.size() + disconnectors_.size())} {
   for (const BusConfig& bus : substation.buses) {
     waveforms_.push_back({waveforms_.size(), 0, 1e5 * bus.base_kv / std::numbers::sqrt3});
   }
@@ -192,6 +200,13 @@ void Switchyard::publish_positions(const Measurement& measurement) {
     append_unsigned(positions, kBooleanDataTag,
                     (measurement.terminals[input.terminal_index].open_disconnectors >> input.bit & 1U) == 0);
   }
+  for (const std::size_t index : wired_terminals_) {
+    const TripInputs& inputs = measurement.terminals[index].trip_inputs;
+    append_unsigned(positions, kBooleanDataTag, inputs.asserted != 0);
+    // A quality of 13 bits, which starts with the validity.
+    const std::array<std::uint8_t, 3> quality{3, static_cast<std::uint8_t>(inputs.valid != 0 ? 0 : 0x40), 0};
+    append_element(positions, kBitStringDataTag, quality);
+  }
   if (positions != positions_) {
     positions_ = positions;
     position_pdu_.t = measurement.tick;
@@ -221,11 +236,17 @@ void Switchyard::receive_trips() {
     const std::optional<GoosePdu> pdu = decoded ? decode_goose(decoded->apdu) : std::nullopt;
     for (std::size_t index = 0; pdu && !pdu->simulation && index < breakers_.size(); ++index) {
       const ByteSpan value = get_goose_entry(*pdu, index).content;
-      const bool is_tripping = !value.empty() && value[0] != 0;
-      if (is_tripping && !trip_signals_[index]) {
-        equipment_.send_trip(breakers_[index], *received_at);
+      const bool is_lockout = pdu->gocb_ref == kLockoutReference;
+      std::vector<bool>& signals = is_lockout ? lockout_signals_ : trip_signals_;
+      const bool was_set = signals[index];
+      signals[index] = !value.empty() && value[0] != 0;
+      if (signals[index] && !was_set) {
+        equipment_.send_trip(breakers_[index], *received_at, is_lockout);
+        // The simulated recloser resets when its breaker closes, so it needs a lockout that still lasts again.
+        if (!is_lockout && lockout_signals_[index]) {
+          equipment_.send_trip(breakers_[index], *received_at, /*is_lockout=*/true);
+        }
       }
-      trip_signals_[index] = is_tripping;
     }
   }
 }

@@ -20,7 +20,7 @@ struct DisconnectorInput {
 };
 
 /// The merging units and breaker controllers of one substation. Publishes the grid simulator's state as Sampled Values
-/// and GOOSE positions, and passes GOOSE trips to it.
+/// and GOOSE positions and trip inputs, and passes GOOSE trips and lockouts to it.
 class Switchyard {
  public:
   /// `socket` receives GOOSE on the yard interface.
@@ -52,6 +52,7 @@ class Switchyard {
   std::vector<Waveform> waveforms_;
   std::vector<TerminalId> breakers_;
   std::vector<bool> trip_signals_;
+  std::vector<bool> lockout_signals_;
   FrameBuffer positions_;
   GoosePdu position_pdu_;
 };

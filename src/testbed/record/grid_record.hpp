@@ -48,6 +48,9 @@ struct InjectedFault {
   bool is_detectable = true;
   /// In Topology::plant. Absent in a record of release 0.6.0 or earlier.
   std::optional<VertexIndex> element;
+  /// Of a reclose that obeys lockouts, and the breakers that it omitted.
+  std::optional<Timestamp> automatic_reclose_at;
+  std::vector<TerminalId> locked_out_breakers;
 };
 
 /// One trip signal, as the grid simulator received it. Includes trips of open and of stuck breakers.

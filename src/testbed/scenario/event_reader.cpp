@@ -114,6 +114,9 @@ class EventReader {
     if (reader_.read_optional("fails_at_reclose", action.fails_at_reclose) && action.fails_at_reclose) {
       require_key(action.local_clear && action.permanent, "fails_at_reclose", "local_clear_ms and permanent");
     }
+    if (reader_.read_optional("obeys_lockout", action.obeys_lockout) && action.obeys_lockout) {
+      require_key(action.reclose_after.has_value(), "obeys_lockout", "reclose_after_ms");
+    }
     reader_.read_optional("evolve_to", action.evolve_to);
     if (read_bounded(reader_, "evolve_after_ms", action.evolve_after, kDelayBounds)) {
       require_key(action.evolve_to.has_value(), "evolve_after_ms", "evolve_to");
@@ -192,10 +195,10 @@ class EventReader {
   OrderEvent read_order(OrderAction action) {
     using Kind = NodeSelector::Kind;
     OrderEvent order{.action = action};
-    if (action == OrderAction::block || action == OrderAction::unblock) {
-      reader_.read_optional("scope", order.scope);
-    } else {
-      order.scope = BlockScope::area;
+    const bool sets_block = action == OrderAction::block || action == OrderAction::unblock;
+    order.scope = sets_block || table_.contains("target") ? BlockScope::zone : BlockScope::area;
+    if (reader_.read_optional("scope", order.scope) && !sets_block && order.scope == BlockScope::breaker) {
+      reader_.throw_error("scope", "a breaker has no shadow mode; expected zone, bus, breaker_failure or area");
     }
     if (order.scope != BlockScope::area && table_.contains("target")) {
       order.target = read_selector("target");

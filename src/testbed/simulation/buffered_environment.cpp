@@ -20,6 +20,14 @@ void BufferedEnvironment::trip_breaker(TerminalId breaker, Timestamp now) {
   }
 }
 
+void BufferedEnvironment::lock_out_breaker(TerminalId breaker) {
+  if (is_buffering_) {
+    lockouts_.push_back(breaker);
+  } else {
+    target_.lock_out_breaker(breaker);
+  }
+}
+
 void BufferedEnvironment::flush_effects() {
   is_buffering_ = false;
   ByteSpan remaining_payloads = payloads_;
@@ -31,6 +39,10 @@ void BufferedEnvironment::flush_effects() {
   for (const auto& [breaker, time] : trips_) {
     target_.trip_breaker(breaker, time);
   }
+  for (const TerminalId breaker : lockouts_) {
+    target_.lock_out_breaker(breaker);
+  }
+  lockouts_.clear();
   datagrams_.clear();
   payloads_.clear();
   trips_.clear();

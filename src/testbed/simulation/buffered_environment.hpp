@@ -21,6 +21,7 @@ class BufferedEnvironment final : public NodeEnvironment {
     return target_.count_networks(source, destination);
   }
   void trip_breaker(TerminalId breaker, Timestamp now) override;
+  void lock_out_breaker(TerminalId breaker) override;
 
  private:
   struct BufferedDatagram {
@@ -35,6 +36,7 @@ class BufferedEnvironment final : public NodeEnvironment {
   /// The payloads of `datagrams_`, concatenated.
   std::vector<std::uint8_t> payloads_;
   std::vector<std::pair<TerminalId, Timestamp>> trips_;
+  std::vector<TerminalId> lockouts_;
 };
 
 }  // namespace wabp

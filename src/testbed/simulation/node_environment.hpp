@@ -23,6 +23,7 @@ class NodeEnvironment {
   /// Returns the number of networks that both nodes are on.
   virtual NetworkIndex count_networks(NodeId /*source*/, NodeId /*destination*/) const { return 1; }
   virtual void trip_breaker(TerminalId breaker, Timestamp now) = 0;
+  virtual void lock_out_breaker(TerminalId /*breaker*/) {}
 };
 
 }  // namespace wabp

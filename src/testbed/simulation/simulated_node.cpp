@@ -222,6 +222,12 @@ void SimulatedNode::trip_breaker(TerminalId breaker, Timestamp /*now*/) {
   environment_.trip_breaker(breaker, executed_until_);
 }
 
+void SimulatedNode::set_lockout(TerminalId breaker, bool is_locked_out) {
+  if (is_locked_out) {
+    environment_.lock_out_breaker(breaker);
+  }
+}
+
 ClockReading SimulatedNode::read_clock_at(Timestamp true_time) const {
   const Timestamp time = to_local_time(true_time);
   return {.time = time,

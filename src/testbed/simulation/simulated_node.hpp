@@ -69,6 +69,7 @@ class SimulatedNode final : private Transport, private BreakerDriver {
   Timestamp send_datagram(NodeId destination, ByteSpan datagram, TrafficClass traffic_class) override;
   bool has_second_network(NodeId peer) const override { return environment_.count_networks(id_, peer) > 1; }
   void trip_breaker(TerminalId breaker, Timestamp now) override;
+  void set_lockout(TerminalId breaker, bool is_locked_out) override;
 
   void create_process(Timestamp now, Incarnation incarnation);
   MeasurementSource& connect_source(const SubstationConfig& config);

@@ -332,6 +332,7 @@ class Simulation final : private Testbed, private NodeEnvironment, private Rollo
   }
 
   void trip_breaker(TerminalId breaker, Timestamp now) override { grid_.trip_breaker(breaker, now); }
+  void lock_out_breaker(TerminalId breaker) override { grid_.lock_out_breaker(breaker); }
 
   std::optional<NodeId> find_holder(AreaId area) override {
     return get_holder(get_area(plan_, area), recorder_.get_area_activity(area, now_));

@@ -38,6 +38,15 @@ TEST_F(Operation, OrdersTakeEffectOnARunningAreaAndAreAudited) {
   ASSERT_EQ(orders.size(), 3);
   EXPECT_EQ(orders[2]["reason"], "maintenance");
 
+  const std::string zone_name = trip["zone"];
+  send_order({"shadow", "on", "--zone", zone_name});
+  send_order({"shadow", "off", "--area", "0"});
+  const nlohmann::json shadowed_zones = query_run({"status"})["areas"][0]["active_orders"];
+  ASSERT_EQ(shadowed_zones.size(), 1);
+  EXPECT_EQ(shadowed_zones[0]["target"], zone_name);
+  send_order({"shadow", "off", "--zone", zone_name});
+  EXPECT_EQ(query_run({"status"})["areas"][0]["active_orders"].size(), 0);
+
   run_program({"wabp", "keygen", "visitor", "--output", get_path("visitor.key")});
   run_program({"wabp", "shadow", "off", get_path("run"), "--key", get_path("visitor.key")}, 1);
   ASSERT_TRUE(wait_until([&] { return query_run({"audit"})["rejected_orders"].size() == 2; }));

@@ -53,6 +53,26 @@ class CoreStatusTest : public testing::Test {
   std::function<void(TerminalMeasurement&)> alter_terminal = [](TerminalMeasurement&) {};
 };
 
+TEST_F(CoreStatusTest, StuckOrInvalidTripInputIsNamedWithAnAlarm) {
+  for (const TripInputs inputs : {TripInputs{1, 1, 1}, TripInputs{3, 1, 0}}) {
+    alter_terminal = [=](TerminalMeasurement& terminal) { terminal.trip_inputs = inputs; };
+    harness.run_for(inputs.asserted != 0 ? 1500ms : 0ms);
+    const OrderedJson summary = summarize_after_delay();
+    EXPECT_EQ(summary["failed_trip_inputs"], OrderedJson::array({make_expected_row()}));
+    EXPECT_THAT(summary["alarms"].dump(), HasSubstr("bad_measurement"));
+  }
+  EXPECT_EQ(harness.count_remote_trips(), 0);
+}
+
+TEST_F(CoreStatusTest, LockedOutBreakerIsNamedWithoutAnAlarm) {
+  alter_terminal = [](TerminalMeasurement& terminal) { terminal.is_breaker_closed = false; };
+  harness.kill_node(station.id);
+  harness.start_node(station.id);
+  const OrderedJson summary = summarize_after_delay();
+  EXPECT_EQ(summary["locked_out_breakers"], OrderedJson::array({make_expected_row()}));
+  EXPECT_EQ(summary["alarms"], OrderedJson::array());
+}
+
 TEST_F(CoreStatusTest, TerminalWithOneCoreIsNamedWithoutAnAlarm) {
   EXPECT_EQ(summarize_after_delay()["single_core_terminals"], OrderedJson::array());
   alter_terminal = [](TerminalMeasurement& terminal) { terminal.second_core.reset(); };

@@ -224,6 +224,18 @@ TEST_F(MovedZoneTest, InitialShadowModeFollowsTheZoneUntilTheNewAreaEndsIt) {
   EXPECT_EQ(count_trips_for_fault(), 2);
 }
 
+TEST_F(MovedZoneTest, ShadowModeOfOneZoneOutlastsThatOfEitherArea) {
+  apply_order({line.area, OrderAction::shadow_on, OrderScope::zone, to_underlying(line.id), now});
+  apply_order({.area = line.area, .action = OrderAction::shadow_off, .issued_at = now});
+  begin_rollout();
+  deploy_files(revision);
+  commit_rollout();
+  apply_order({.area = new_area, .action = OrderAction::shadow_off, .issued_at = now});
+  EXPECT_THAT(list_zones_with(new_master, Alarm::shadow_mode), ElementsAre(line.id));
+  apply_order({new_area, OrderAction::shadow_off, OrderScope::zone, to_underlying(line.id), now});
+  EXPECT_EQ(count_trips_for_fault(), 2);
+}
+
 TEST_F(MovedZoneTest, BeginSavesABlockThatOnlyTheOtherMasterConfirmed) {
   // The block reaches the primary only through the substations' tables, and later than their acknowledgements.
   const NodeId standby = get_area(plan, line.area).masters[1];
@@ -356,6 +368,7 @@ INSTANTIATE_TEST_SUITE_P(Orders, MovedZoneTest,
                          testing::Values(std::pair(OrderAction::block, OrderScope::zone),
                                          std::pair(OrderAction::block, OrderScope::breaker),
                                          std::pair(OrderAction::block, OrderScope::area),
+                                         std::pair(OrderAction::shadow_on, OrderScope::zone),
                                          std::pair(OrderAction::shadow_on, OrderScope::area)),
                          [](const auto& test) {
                            return fmt::format("{}_{}", get_name(test.param.first), get_name(test.param.second));

@@ -27,6 +27,8 @@ class AreaHarness {
       }
       stalled_until = time + stall_after_trip;
     }
+    void set_lockout(TerminalId breaker, bool is_locked_out) override { lockouts[breaker] = is_locked_out; }
+    bool has_lockout_output() const override { return true; }
     bool has_failed_output() const override { return is_trip_output_down; }
     Timestamp read_time(Timestamp time) const override { return std::max(time, stalled_until); }
     void test_breaker(TerminalId breaker, Timestamp /*time*/) override { harness.tested_breakers.push_back(breaker); }
@@ -52,6 +54,7 @@ class AreaHarness {
     std::function<void(Measurement&)> alter_measurement;
     Measurement altered_measurement;
     bool is_trip_output_down = false;
+    std::map<TerminalId, bool> lockouts;
     /// How far read_time() advances in each trip signal.
     Duration stall_after_trip{};
     Timestamp stalled_until;

@@ -141,6 +141,38 @@ TEST_F(GooseTripTest, RejectsADataSetThatLacksABreaker) {
   EXPECT_THAT([&] { make_driver(); }, testing::ThrowsMessage<InputError>(testing::HasSubstr(R"(lacks "feeder")")));
 }
 
+TEST_F(GooseTripTest, LockoutIsALatchedBooleanOfItsOwnControlBlock) {
+  config.lockout_gocb_ref = "lockouts";
+  GooseTripDriver driver = make_driver();
+  advance_to(driver, 1s);
+  const auto decode_lockouts = [&] {
+    return decode_fields(R"(goose.gocbRef == "lockouts" && goose.sqNum == 0)", {"goose.datSet", "goose.boolean"});
+  };
+  driver.set_lockout(TerminalId{7}, false);
+  driver.set_lockout(TerminalId{8}, false);
+  advance_to(driver, 2s);
+  driver.trip_breaker(TerminalId{7}, now);
+  driver.set_lockout(TerminalId{7}, true);
+  advance_to(driver, 60s);
+  driver.set_lockout(TerminalId{7}, false);
+  advance_to(driver, 61s);
+  EXPECT_THAT(decode_lockouts(),
+              ElementsAre("WABP/LLN0$TripsLockout|0,0", "WABP/LLN0$TripsLockout|1,0", "WABP/LLN0$TripsLockout|0,0"));
+}
+
+TEST_F(GooseTripTest, LockoutIsSilentWithoutItsControlBlockAndBeforeItsFirstState) {
+  GooseTripDriver driver = make_driver();
+  driver.set_lockout(TerminalId{7}, true);
+  advance_to(driver, 1s);
+  const std::size_t frame_count = std::exchange(frames, {}).size();
+  config.lockout_gocb_ref = "lockouts";
+  GooseTripDriver starting_driver = make_driver();
+  advance_to(starting_driver, 2s);
+  EXPECT_EQ(frames.size(), frame_count);
+  config.lockout_gocb_ref = config.gocb_ref;
+  EXPECT_THROW(make_driver(), InputError);
+}
+
 TEST(GooseCodecTest, CountersRollOverToOne) { EXPECT_EQ(increment_goose_counter(0xFFFFFFFF), 1); }
 
 TEST(GooseCodecTest, EntryIndexCountsTheMembersOfStructures) {
@@ -243,6 +275,44 @@ TEST_F(GoosePositionTest, DisconnectorIsAnInputOfEachTerminalThatListsIt) {
   EXPECT_THAT(
       [&] { GoosePositionSource(station, {{.disconnector = "Q7"}}, nullptr); },
       testing::ThrowsMessage<InputError>(testing::HasSubstr(R"(disconnector = "Q7": expected one of "Q8", "Q9")")));
+}
+
+TEST_F(GoosePositionTest, TripInputIsABooleanThatAppliesFromItsArrival) {
+  const auto constant = std::make_shared<ConstantSource>();
+  source = {make_test_station(),
+            {},
+            constant,
+            {{.terminal = "line", .gocb_ref = "other"}, {.terminal = "line", .gocb_ref = "bay"}}};
+  const auto receive_trip = [&](std::uint32_t st_num, std::uint8_t value, std::uint8_t quality = 0) {
+    receive_data({.st_num = st_num}, {kBooleanDataTag, 1, value, kBitStringDataTag, 3, 3, quality, 0});
+  };
+  const auto read_inputs = [&](Duration age) {
+    constant->measurement.tick = to_tick(now - age);
+    return source.read_measurement(now)->terminals[0].trip_inputs;
+  };
+  // An input that is asserted when it becomes valid has no rising edge.
+  receive_trip(1, 1);
+  EXPECT_EQ(read_inputs(1ms), (TripInputs{3, 0, 0}));
+  EXPECT_EQ(read_inputs(0ms), (TripInputs{3, 2, 2}));
+  receive_trip(2, 0);
+  now += 10ms;
+  receive_trip(3, 1);
+  EXPECT_EQ(read_inputs(1ms), (TripInputs{3, 2, 0}));
+  EXPECT_EQ(read_inputs(0ms), (TripInputs{3, 2, 2}));
+  EXPECT_FALSE(is_open());
+  now += 101ms;
+  EXPECT_EQ(read_inputs(0ms), (TripInputs{3, 0, 0}));
+  receive_trip(4, 1, /*quality=*/0x40);
+  EXPECT_EQ(read_inputs(0ms), (TripInputs{3, 0, 0}));
+}
+
+TEST_F(GoosePositionTest, TripInputIsNoDoublePointAndHasALimit) {
+  std::vector<GoosePositionInput> inputs{{.terminal = "line", .gocb_ref = "bay"}};
+  source = {make_test_station(), {}, std::make_shared<ConstantSource>(), inputs};
+  receive_position({.st_num = 1}, kOn);
+  EXPECT_TRUE(source.has_failed_input(now));
+  inputs.resize(TripInputs::kMaxCount + 1, inputs.front());
+  EXPECT_THROW(GoosePositionSource(make_test_station(), {}, nullptr, inputs), InputError);
 }
 
 TEST_F(GoosePositionTest, OppositeTerminalHasNoInput) {

@@ -143,6 +143,22 @@ TEST_F(ProcessBusTest, BreakerAndAHalfStationTripsForAStuckMiddleBreakerAndForAS
   }
 }
 
+TEST_F(ProcessBusTest, BackupDutyUsesTripInputsAndLockouts) {
+  const auto scenario = write_scenario(
+      1200,
+      R"({at_ms = 100, action = "fault", element_name = "ASH-BEL-1", type = "ag", local_clear_ms = 70, single_pole = true, reclose_after_ms = 250, obeys_lockout = true, permanent = true, fails_at_reclose = true},
+         {at_ms = 1000, action = "fault", element_name = "ASH-CAR", type = "ag", local_clear_ms = 70, stuck_breaker_name = "CB03", reclose_after_ms = 200, obeys_lockout = true})",
+      "case = '" + get_station_example_path("breaker-and-a-half").string() + "'\n[protection]\ntrip_delay_ms = 256");
+  run_program({"wabp", "run", scenario, "--output", get_path("run"), "--process-bus"});
+  const auto faults = nlohmann::json::parse(directory.read_file("run/report.json")).at("faults");
+  EXPECT_EQ(faults.at(0).at("outcome"), "cleared_by_main");
+  EXPECT_THAT(faults.at(0).at("locked_out_breakers"), testing::IsEmpty());
+  EXPECT_THAT(faults.at(0).at("tripped_breakers"), testing::Not(testing::IsEmpty()));
+  EXPECT_EQ(faults.at(1).at("later_stages").at(0).at("kind"), "breaker_failure");
+  EXPECT_LT(faults.at(1).at("clearing_time_ms"), 256);
+  EXPECT_THAT(faults.at(1).at("locked_out_breakers"), testing::Not(testing::IsEmpty()));
+}
+
 TEST_F(ProcessBusTest, FaultIsClearedOnSeveralHostsAndTheirInterfacesAreRemoved) {
   if (::geteuid() != 0) {
     GTEST_SKIP() << "--process-bus with --hosts needs root";

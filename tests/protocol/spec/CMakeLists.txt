@@ -70,6 +70,13 @@ foreach(rule WAIT_FOR_RECEIPTS MAJORITY SYNC_BEFORE_RECEIPT BOTH_MASTERS INCARNA
 endforeach()
 add_negative_control(audit_copy REACH_CLOSED_GAP is_reached)
 
+add_test(NAME spec.shadow COMMAND ${spec_directory}/check.sh ${spec_directory}/shadow.pml)
+add_negative_control(shadow SKIP_OWN_ORDER has_shadowed_trip)
+foreach(rule SHADOW_TIMER TIMER_RESTART)
+  add_negative_control(shadow SKIP_${rule} has_needless_stage)
+endforeach()
+add_negative_control(shadow REACH_STAGE is_reached)
+
 add_test(NAME spec.rollout COMMAND ${spec_directory}/check.sh ${spec_directory}/rollout.pml)
 foreach(rule OWNERSHIP_ID MERGE_BEFORE_COUNT MOVED_ANSWER COMPLETENESS RELEASE_AT_BREAKER COPY_CONFIRMATION CLOSING LOCK
              ABORT_RELEASE)

@@ -1,5 +1,6 @@
 #include <fmt/core.h>
 
+#include "support/station_examples.hpp"
 #include "testbed/simulation/simulated_run.hpp"
 
 namespace wabp {
@@ -118,6 +119,15 @@ TEST_P(MainProtection, RecloseThatMainProtectionMissesIsTripped) {
 INSTANTIATE_TEST_SUITE_P(Layouts, MainProtection,
                          testing::Values(std::tuple("single", 100), std::tuple("single", 256),
                                          std::tuple("mixed", 100)));
+
+TEST(TripDelayBesideALongLine, LossesOfTheThroughFaultAreNoUnexplainedDifferential) {
+  const SimulatedRun run = simulate_without_refusal(
+      fmt::format("seed = 3\nduration_ms = 600\ngrid.case = '{}'\nprotection.trip_delay_ms = 100\n"
+                  "event = [{{at_ms = 300, action = 'fault', element_name = 'ASH-BEL-1', type = 'ag', position = 0.1, "
+                  "local_clear_ms = 70}}]",
+                  get_station_example_path("three-winding").string()));
+  EXPECT_EQ(run.count_outcomes(FaultOutcome::cleared_by_main), 1);
+}
 
 TEST(TripDelayInAStorm, OnlyTheFaultsThatMainProtectionMissesAreTripped) {
   const Scenario scenario = parse_scenario(R"(

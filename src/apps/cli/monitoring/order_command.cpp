@@ -52,7 +52,7 @@ OrderReport send_order(const OrderOptions& options, const OperatorKey& key, Oper
   const MasterClients masters = find_order_masters(options);
   TargetSelection selection = options.selection;
   selection.deployment_directory = options.path;
-  selection.allows_removed_target = options.action == OrderAction::unblock;
+  selection.allows_removed_target = is_reversal(options.action);
   const OrderTarget target = resolve_targets(masters, selection);
   order = {.action = options.action, .reason = {options.reason.begin(), options.reason.end()}};
   OrderReport report = distribute_order(masters, order, target, key, from_milliseconds(options.timeout_ms));
@@ -105,11 +105,13 @@ void add_target_options(CLI::App& parser, OrderOptions& options) {
     return std::string(value.empty() ? "the value is empty" : "");
   };
   group.add_option("--area", options.selection.area, "A whole area")->check(reject_empty);
-  if (sets_block || options.action == OrderAction::trip_test) {
+  if (options.action != OrderAction::handover) {
     group
         .add_option("--zone", options.selection.zone,
                     "A zone's name or id; name:NAME and id:ID select only one of them")
         ->check(reject_empty);
+  }
+  if (sets_block || options.action == OrderAction::trip_test) {
     group.add_option("--breaker", options.selection.breaker, "SUBSTATION/TERMINAL_ID or SUBSTATION/ZONE")
         ->check(reject_empty);
   }
@@ -143,8 +145,9 @@ const CommandRegistration block("block", "Keep a breaker, zone or area from trip
                                 configure_order<OrderAction::block>);
 const CommandRegistration unblock("unblock", "Remove the block of a breaker, zone or area",
                                   configure_order<OrderAction::unblock>);
-const CommandRegistration shadow("shadow", "Turn an area's shadow mode on or off: it decides and logs, but never trips",
-                                 configure_order<OrderAction::shadow_on>);
+const CommandRegistration shadow(
+    "shadow", "Turn an area's or a zone's shadow mode on or off: it decides and logs, but never trips",
+    configure_order<OrderAction::shadow_on>);
 const CommandRegistration test_trip("test-trip", "Test the trip paths from both masters without opening a breaker",
                                     configure_order<OrderAction::trip_test>);
 

@@ -71,7 +71,14 @@ bool GoosePositionSource::Subscription::is_newer(const GoosePdu& pdu) const {
 
 void GoosePositionSource::Subscription::update_position(const GoosePdu& pdu) {
   const std::size_t digest = compute_layout_digest(pdu);
-  is_open = layout_digest.value_or(digest) == digest ? decode_is_open(pdu, input) : std::nullopt;
+  const bool has_expected_type = trip_input_mask == 0 || get_goose_entry(pdu, input.entry_index).tag == kBooleanDataTag;
+  const std::optional<bool> previous =
+      std::exchange(is_open, has_expected_type && layout_digest.value_or(digest) == digest ? decode_is_open(pdu, input)
+                                                                                           : std::nullopt);
+  if (previous != is_open) {
+    value_received_at = received_at;
+    was_valid = previous.has_value();
+  }
   if (is_open.has_value()) {
     layout_digest = digest;
   }
@@ -79,7 +86,8 @@ void GoosePositionSource::Subscription::update_position(const GoosePdu& pdu) {
 
 GoosePositionSource::GoosePositionSource(const SubstationConfig& substation,
                                          const std::vector<GoosePositionInput>& inputs,
-                                         std::shared_ptr<MeasurementSource> source)
+                                         std::shared_ptr<MeasurementSource> source,
+                                         const std::vector<GoosePositionInput>& trip_inputs)
     : source_(std::move(source)) {
   for (const GoosePositionInput& input : inputs) {
     if (input.disconnector) {
@@ -87,6 +95,19 @@ GoosePositionSource::GoosePositionSource(const SubstationConfig& substation,
     } else {
       subscriptions_.push_back({input, find_wired_terminal(substation, input.terminal, "terminal")});
     }
+  }
+  std::vector<std::size_t> trip_input_counts(substation.terminals.size());
+  for (const GoosePositionInput& input : trip_inputs) {
+    if (input.disconnector) {
+      throw InputError(
+          fmt::format(R"(equipment: a trip input has disconnector = "{}"; expected terminal)", *input.disconnector));
+    }
+    const std::size_t index = find_wired_terminal(substation, input.terminal, "terminal");
+    if (trip_input_counts[index] == TripInputs::kMaxCount) {
+      throw InputError(fmt::format(R"(equipment: terminal "{}" has more than {} trip_inputs)", input.terminal,
+                                   TripInputs::kMaxCount));
+    }
+    subscriptions_.push_back({input, index, {}, static_cast<std::uint8_t>(1U << trip_input_counts[index]++)});
   }
   measurement_.buses.reserve(substation.buses.size());
   measurement_.terminals.reserve(substation.terminals.size());
@@ -101,6 +122,9 @@ void GoosePositionSource::on_frame(ByteSpan frame, Timestamp received_at) {
   for (Subscription& subscription : subscriptions_) {
     if (pdu->gocb_ref == subscription.input.gocb_ref &&
         (subscription.is_expired(received_at) || subscription.is_newer(*pdu))) {
+      if (subscription.is_expired(received_at)) {
+        subscription.is_open.reset();
+      }
       subscription.received_at = received_at;
       subscription.expires_at = received_at + pdu->time_allowed_to_live_ms * 1ms;
       subscription.changed_at = pdu->t;
@@ -119,6 +143,10 @@ const Measurement* GoosePositionSource::read_measurement(Timestamp now) {
   measurement_ = *measurement;
   for (const Subscription& subscription : subscriptions_) {
     const bool has_position = !subscription.is_expired(now) && subscription.is_open.has_value();
+    if (subscription.trip_input_mask != 0) {
+      add_trip_input(subscription, has_position);
+      continue;
+    }
     const bool is_open = has_position && *subscription.is_open;
     for (std::size_t index = 0; index < subscription.disconnector_masks.size(); ++index) {
       const std::uint8_t mask = subscription.disconnector_masks[index];
@@ -132,6 +160,17 @@ const Measurement* GoosePositionSource::read_measurement(Timestamp now) {
     }
   }
   return &measurement_;
+}
+
+void GoosePositionSource::add_trip_input(const Subscription& subscription, bool is_valid) {
+  TripInputs& inputs = measurement_.terminals[subscription.terminal_index].trip_inputs;
+  const std::uint8_t mask = subscription.trip_input_mask;
+  const bool is_true = is_valid && subscription.is_open == false;
+  // The samples arrive later than the message, and an earlier tick would shorten the breaker-failure timeout.
+  const bool is_early = is_true && measurement_.tick < subscription.value_received_at;
+  inputs.configured |= mask;
+  inputs.valid = is_valid && !(is_early && !subscription.was_valid) ? inputs.valid | mask : inputs.valid & ~mask;
+  inputs.asserted = is_true && !is_early ? inputs.asserted | mask : inputs.asserted & ~mask;
 }
 
 bool GoosePositionSource::has_failed_input(Timestamp now) const {

@@ -10,13 +10,14 @@
 
 namespace wabp {
 
-/// Adds the switch positions from GOOSE subscriptions to the measurements of another source. An open end permits a
-/// trip, so a breaker whose position is unknown counts as closed. Does no I/O.
+/// Adds the switch positions and trip inputs from GOOSE subscriptions to the measurements of another source. An open
+/// end permits a trip, so a breaker whose position is unknown counts as closed. Does no I/O.
 class GoosePositionSource final : public MeasurementSource, public FrameHandler {
  public:
   /// Throws InputError if an input names no breaker or disconnector of the substation.
   GoosePositionSource(const SubstationConfig& substation, const std::vector<GoosePositionInput>& inputs,
-                      std::shared_ptr<MeasurementSource> source);
+                      std::shared_ptr<MeasurementSource> source,
+                      const std::vector<GoosePositionInput>& trip_inputs = {});
 
   void on_frame(ByteSpan frame, Timestamp received_at) override;
 
@@ -30,6 +31,11 @@ class GoosePositionSource final : public MeasurementSource, public FrameHandler 
     std::size_t terminal_index = 0;
     /// Of a disconnector: its bit in TerminalMeasurement::open_disconnectors, for each terminal.
     std::vector<std::uint8_t> disconnector_masks{};
+    /// Of a trip input: its bit in TripInputs. Its boolean is true unless `is_open`.
+    std::uint8_t trip_input_mask = 0;
+    /// When the first message with the present value arrived, and whether a valid value preceded it.
+    Timestamp value_received_at;
+    bool was_valid = false;
     Timestamp received_at;
     /// The end of the last message's time allowed to live.
     Timestamp expires_at;
@@ -46,6 +52,8 @@ class GoosePositionSource final : public MeasurementSource, public FrameHandler 
     bool is_newer(const GoosePdu& pdu) const;
     void update_position(const GoosePdu& pdu);
   };
+
+  void add_trip_input(const Subscription& subscription, bool is_valid);
 
   std::shared_ptr<MeasurementSource> source_;
   std::vector<Subscription> subscriptions_;

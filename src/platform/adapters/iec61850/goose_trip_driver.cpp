@@ -88,12 +88,29 @@ GooseTripDriver::GooseTripDriver(const SubstationConfig& substation, GooseTripCo
       trips_{.header = make_header(config_, source),
              .gocb_ref = config_.gocb_ref,
              .go_id = config_.go_id.empty() ? config_.gocb_ref : config_.go_id,
+             .dat_set = config_.dat_set,
              .pulse_ends = std::vector(breakers_.size(), kNoDeadline)},
-      tests_(trips_) {
+      tests_(trips_),
+      lockouts_(trips_) {
   tests_.header.is_simulated = true;
   tests_.header.appid = config_.test_appid.value_or(config_.appid);
   tests_.gocb_ref = tests_.go_id = get_test_gocb_ref(config_);
   tests_.next_send_at = kNoDeadline;
+  lockouts_.next_send_at = kNoDeadline;
+  if (config_.lockout_gocb_ref) {
+    lockouts_.header.appid = config_.lockout_appid.value_or(config_.appid);
+    lockouts_.gocb_ref = lockouts_.go_id = *config_.lockout_gocb_ref;
+    lockouts_.dat_set = config_.lockout_dat_set.value_or(config_.dat_set + "Lockout");
+    check_range("the length of lockout_gocb_ref", lockouts_.gocb_ref.size(), 1, kMaxReferenceLength);
+    check_range("the length of lockout_dat_set", lockouts_.dat_set.size(), 1, kMaxReferenceLength);
+    if (lockouts_.gocb_ref == trips_.gocb_ref || lockouts_.gocb_ref == tests_.gocb_ref) {
+      throw InputError(
+          fmt::format(R"(equipment: goose_trips: lockout_gocb_ref = "{}" is in use; expected another control block)",
+                      lockouts_.gocb_ref));
+    }
+  } else if (config_.lockout_dat_set || config_.lockout_appid) {
+    throw InputError("equipment: goose_trips: lockout_dat_set and lockout_appid require lockout_gocb_ref");
+  }
   check_range("the length of gocb_ref", config_.gocb_ref.size(), 1, kMaxReferenceLength);
   check_range("the length of dat_set", config_.dat_set.size(), 1, kMaxReferenceLength);
   check_range("the length of go_id", config_.go_id.size(), 0, kMaxReferenceLength);
@@ -110,8 +127,18 @@ void GooseTripDriver::test_breaker(TerminalId breaker, Timestamp /*now*/) {
   }
 }
 
+void GooseTripDriver::set_lockout(TerminalId breaker, bool is_locked_out) {
+  const Duration pulse_end = is_locked_out ? kLatched : kNoDeadline;
+  for (std::size_t index = 0; has_lockout_output() && index < breakers_.size(); ++index) {
+    if (breakers_[index] == breaker) {
+      has_lockout_changed_ |=
+          std::exchange(lockouts_.pulse_ends[index], pulse_end) != pulse_end || lockouts_.next_send_at == kNoDeadline;
+    }
+  }
+}
+
 void GooseTripDriver::resume_after(std::uint32_t st_num) {
-  trips_.st_num = st_num;
+  trips_.st_num = lockouts_.st_num = st_num;
   publish_change(trips_, read_clock_());
 }
 
@@ -158,7 +185,10 @@ void GooseTripDriver::process_events(Timestamp /*now*/) {
   if (trips_.st_num == 0) {
     publish_change(trips_, clock);
   }
-  for (Stream* stream : {&trips_, &tests_}) {
+  if (std::exchange(has_lockout_changed_, false)) {
+    publish_change(lockouts_, clock);
+  }
+  for (Stream* stream : {&trips_, &tests_, &lockouts_}) {
     if (stream->expire_pulses(clock.monotonic)) {
       publish_change(*stream, clock);
     } else if (stream->next_send_at <= clock.monotonic) {
@@ -168,10 +198,10 @@ void GooseTripDriver::process_events(Timestamp /*now*/) {
 }
 
 Timestamp GooseTripDriver::get_next_deadline() const {
-  const Duration deadline =
-      std::min({trips_.next_send_at, trips_.get_first_pulse_end(), tests_.next_send_at, tests_.get_first_pulse_end()});
+  const Duration deadline = std::min({trips_.next_send_at, trips_.get_first_pulse_end(), tests_.next_send_at,
+                                      tests_.get_first_pulse_end(), lockouts_.next_send_at});
   const ClockReading clock = read_clock_();
-  return clock.time + (deadline - clock.monotonic);
+  return has_lockout_changed_ ? clock.time : clock.time + (deadline - clock.monotonic);
 }
 
 void GooseTripDriver::publish_change(Stream& stream, const ClockReading& clock) {
@@ -191,7 +221,7 @@ void GooseTripDriver::publish_state(Stream& stream, const ClockReading& clock) {
   const FrameBuffer apdu =
       encode_goose({.gocb_ref = stream.gocb_ref,
                     .time_allowed_to_live_ms = static_cast<std::uint32_t>(time_allowed_to_live / 1ms),
-                    .dat_set = config_.dat_set,
+                    .dat_set = stream.dat_set,
                     .go_id = stream.go_id,
                     .t = stream.changed_at,
                     .st_num = stream.st_num,

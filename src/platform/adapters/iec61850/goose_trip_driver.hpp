@@ -24,11 +24,13 @@ class GooseTripDriver final : public BreakerDriver, public Pollable {
 
   void trip_breaker(TerminalId breaker, Timestamp now) override;
   void test_breaker(TerminalId breaker, Timestamp now) override;
+  void set_lockout(TerminalId breaker, bool is_locked_out) override;
+  bool has_lockout_output() const override { return config_.lockout_gocb_ref.has_value(); }
   bool has_failed_output() const override { return has_failed_output_; }
   void set_send_deadline(TerminalId breaker, Timestamp deadline) override;
   void set_clock_state(bool is_good) override { is_clock_good_ = is_good; }
 
-  std::uint32_t get_st_num() const { return trips_.st_num; }
+  std::uint32_t get_st_num() const { return std::max(trips_.st_num, lockouts_.st_num); }
   /// Continues after another process's last `st_num`, because a subscriber may discard messages with a lower one.
   void resume_after(std::uint32_t st_num);
 
@@ -38,12 +40,15 @@ class GooseTripDriver final : public BreakerDriver, public Pollable {
 
  private:
   static constexpr Duration kNoDeadline = Duration::max();
+  /// The end of a lockout's pulse.
+  static constexpr Duration kLatched = kNoDeadline - 1ns;
 
   /// A control block. Test frames have their own, because a subscriber tracks one pair of counters for each.
   struct Stream {
     EthernetHeader header;
     std::string gocb_ref;
     std::string go_id;
+    std::string dat_set;
     /// For each entry of the data set, the end of its pulse, or kNoDeadline while it is false.
     std::vector<Duration> pulse_ends;
     /// `pulse_ends` as of the last frame that was sent.
@@ -72,6 +77,9 @@ class GooseTripDriver final : public BreakerDriver, public Pollable {
   std::vector<std::optional<TerminalId>> breakers_;
   Stream trips_;
   Stream tests_;
+  /// It is silent until the first call of set_lockout(), and a change is published by process_events().
+  Stream lockouts_;
+  bool has_lockout_changed_ = false;
   bool is_clock_good_ = false;
   bool has_failed_output_ = false;
 };

@@ -10,9 +10,9 @@
 
 namespace wabp {
 
-inline constexpr std::uint8_t kFeedVersion = 3;
+inline constexpr std::uint8_t kFeedVersion = 4;
 /// Holds a FeedBatch with one update of kMaxChannelCount channels.
-inline constexpr std::size_t kMaxFeedDatagramSize = 12'800;
+inline constexpr std::size_t kMaxFeedDatagramSize = 13'100;
 /// A batch with this payload fits one Ethernet frame.
 inline constexpr std::size_t kMaxFeedPayloadSize = 1400;
 
@@ -42,6 +42,8 @@ struct FeedTrip {
   TerminalId breaker{};
   /// The true time at which the signal left the substation. Also identifies a retransmission.
   Timestamp tripped_at;
+  /// The signal is the breaker's lockout, and no trip.
+  bool is_lockout = false;
 
   bool operator==(const FeedTrip&) const = default;
 };

@@ -40,7 +40,7 @@ SimulatedEquipment::SimulatedEquipment(const SubstationConfig& substation, const
       socket_(select_local_address(distributor_address_), kFeedSocketOptions),
       receiver_(to_underlying(substation.id)),
       source_(make_source_config(substation, config, is_sampled)) {
-  unacknowledged_trips_.reserve(substation.terminals.size());
+  unacknowledged_trips_.reserve(2 * substation.terminals.size());
 }
 
 const Measurement* SimulatedEquipment::read_measurement(Timestamp now) {
@@ -55,9 +55,16 @@ void SimulatedEquipment::trip_breaker(TerminalId breaker, Timestamp /*now*/) {
   send_trip(breaker, read_unshifted_time());
 }
 
-void SimulatedEquipment::send_trip(TerminalId breaker, Timestamp tripped_at) {
-  std::erase_if(unacknowledged_trips_, [&](const FeedTrip& trip) { return trip.breaker == breaker; });
-  unacknowledged_trips_.push_back({substation_, breaker, tripped_at});
+void SimulatedEquipment::set_lockout(TerminalId breaker, bool is_locked_out) {
+  if (is_locked_out) {
+    send_trip(breaker, read_unshifted_time(), /*is_lockout=*/true);
+  }
+}
+
+void SimulatedEquipment::send_trip(TerminalId breaker, Timestamp tripped_at, bool is_lockout) {
+  std::erase_if(unacknowledged_trips_,
+                [&](const FeedTrip& trip) { return trip.breaker == breaker && trip.is_lockout == is_lockout; });
+  unacknowledged_trips_.push_back({substation_, breaker, tripped_at, is_lockout});
   send_feed_datagram(socket_, distributor_address_, {unacknowledged_trips_.back()});
 }
 

@@ -185,6 +185,9 @@ void SimulatedSource::fill_measurement(bool is_valid) {
     terminal.is_breaker_closed = taps_.empty() || instrument.get_state(taps_.front()).is_breaker_closed;
     if (!taps_.empty()) {
       terminal.open_disconnectors = instrument.get_state(taps_.front()).open_disconnectors;
+      const SimulatedTripInput input = instrument.get_state(taps_.front()).trip_input;
+      terminal.trip_inputs = {1, static_cast<std::uint8_t>(input != SimulatedTripInput::invalid),
+                              static_cast<std::uint8_t>(input == SimulatedTripInput::asserted)};
       core.advance_tick(history_, instrument.get_state(taps_.front()), measurement_.tick, clock_offset_);
     }
     CoreMeasurement& reading =

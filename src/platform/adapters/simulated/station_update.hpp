@@ -35,6 +35,9 @@ struct CtCondition {
   bool operator==(const CtCondition&) const = default;
 };
 
+/// The one input with which a breaker's relays announce their trip.
+enum class SimulatedTripInput : std::uint8_t { low, asserted, invalid };
+
 /// The voltages of one bus, or the primary currents of one terminal, in units of 1 / kChannelUnitsPerPu.
 struct ChannelState {
   /// Real and imaginary parts of phases A, B and C.
@@ -45,6 +48,7 @@ struct ChannelState {
   std::optional<CtCondition> ct_condition;
   /// See TerminalMeasurement.
   std::uint8_t open_disconnectors = 0;
+  SimulatedTripInput trip_input = SimulatedTripInput::low;
 
   /// In per unit.
   Phasor get_phasor(std::size_t phase) const {

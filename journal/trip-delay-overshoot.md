@@ -1,0 +1,47 @@
+# A delayed zone tripped faults that main protection had cleared
+
+## Problem
+
+The class `backup_duty` clears a fifth of its faults around the end of the delay. Its first run (30 seeds, 1,542 faults, delay 100 to 256 ms) showed:
+
+| Symptom | Cause |
+|---|---|
+| Trips at 101 ms of faults that had ended at 86 to 99 ms | The phasors hold a current for a cycle. The test of the instantaneous differential compares with a reference that is as old as the delay, and buses have none |
+| 22 `late` rows with `not_persistent` | The same decisions, where an interlock noticed. Some ends tripped and others did not |
+| Every single-pole clearing read `refused` | `cleared_by_main` needed all positions open |
+
+Reading the rule showed two more. The delay counted from the window's start, which is up to 32 ms early during another fault. And the records' checkpoints
+reach back over a short dead time, so a reclose inherited the first fault's expired delay.
+
+## Options
+
+| For | Option | Verdict |
+|---|---|---|
+| The early start | An exact start in the records | Rejected: the window's identifier must not depend on which frames arrived |
+| | The master counts from the first operating tick that it saw, at most 32 ms after the start | Chosen. It only delays a decision, so substations verify the same rule as before |
+| The overshoot | No trip once the positions read open | Rejected: a wrong position would block a trip, and single poles show none |
+| | Hold while the differential has fallen by 8% within 8 ms | Chosen. It needs no input. A stuck breaker's trip waits up to a cycle after the other end has opened |
+| Partial trips | Skip the interlock for a delayed zone | Rejected: through faults now last 100 ms, and saturation can make checkpoints look faulted |
+| | Decide on evidence that is persistent by itself, for up to 20 ms | Chosen. All ends then trip or none. It adds up to half a cycle |
+| The reclose | Mark old checkpoints at each closing | Rejected: an evolving fault on an idle pole would change its past |
+| | A fault after three healthy checkpoints has its own window | Chosen. It cannot apply without a delay |
+
+The hold and the persistent evidence together took `late` from 22 of 1,542 faults to 2 of 2,456. They were not measured apart.
+
+## Recognizing a clearance
+
+The first version required that no closed end with an overcurrent had lost its voltage, because another fault can take a fault's current. That refused single-pole
+clearing on radial lines, whose far bus loses the phase: 5 of 1,542. One end with a dead pole and a live bus now suffices. Letting the proof wait for
+another fault to end reported a masked bus fault as cleared 22 ms too late, which the checker caught, so the proof must come within 38 ms of the delay's end.
+A single-pole clearing during another fault on the same phase nearby still reads `refused`.
+
+## Two faults found on the way
+
+- After a reclose, a reference from the first fault made the same current no change. An end with a disconnector then latched "not coupled", and refused the reclose. An open terminal now drops its old references.
+- On the pilot grid every fault beside the 220 km line with a reactor gave that line an `unexplained_differential` row, with or without a delay. The reporter took the
+  ends' active power for a shunt's, and that includes the through fault's series losses. It now also projects the sum of the currents, and takes the smaller.
+
+## The simulator's open pole
+
+A series source in a closed switch would subtract impedances that agree to 12 digits. The breaker is instead open in all three sequence networks,
+and its two closed poles are short circuits across it, solved with the faults. The test compares it with the textbook's open conductor.

@@ -1,0 +1,33 @@
+# Starting the breaker-failure timer from main protection
+
+## Problem
+
+The timer started at wabp's own trip. With a delay of 256 ms, a stuck breaker was cleared after about 440 ms, although its relay had tripped it at 20 ms.
+In shadow mode no timer ran at all. A spurious initiation, however, is the classic cause of a false bus trip.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Input and current detector, as in a numerical relay | Rejected: a spurious input trips the bus on load |
+| The same with an overcurrent and a forward direction | Rejected: an external fault now lasts over 120 ms whenever its main protection fails |
+| The input waives the trip delay, and wabp's own trip starts the timer | Rejected: wabp would trip three poles, and lock out, on every fault. As a late retrip it clears no sooner than 160 ms plus a breaker |
+| The master supervises the stage by the adjacent zone | Rejected: the substation could not verify it, and a tie line's zone has other masters |
+| The stage's evidence includes the far ends | Rejected: it changes every plan and the size of commands |
+| The substation runs the zone's rule and interlock itself, on records that it requests from the far ends | Chosen |
+
+The request costs about ten datagrams for each end of a fault. The proof is taken at the edge, while all ends still feed: later, a weak stuck end may be under the pickup.
+The timer is created only after two thirds of the timeout, and only if a faulted pole still conducts. A normal clearing thus leaves no timer, and none of its many refusal paths runs.
+
+**What remains.** An input that rises during a fault of the breaker's own zone and stays equals a relay whose trip wire is broken, which is a breaker failure.
+Without the differential an input starts nothing, although a conventional relay would.
+
+## Shadow mode
+
+A timer from wabp's inhibited trip reports a failure whenever other relays are slow, so it is used only without a valid input. Either timer must stay harmless
+after shadow mode ends, and when only the line is shadowed. The record therefore carries that fact to every target: `breaker_failed` without `has_failure_timer`. A real trip restarts the timer.
+
+An area's `shadow off` used to lift a zone's shadow mode, which only rollouts gave. For an operator's order that would arm a zone under test, so only a rollout's copy of an area's order is lifted now.
+`spec/shadow.pml` checks all three rules (64,298 states), and fails without each.
+
+The stored record had no free bit for `is_from_trip_input`. It uses that of `rising_current`, which a breaker digest excludes.

@@ -1,0 +1,66 @@
+#pragma once
+
+#include "node/substation/local_zone.hpp"
+#include "node/substation/order_receiver.hpp"
+#include "node/substation/station_services.hpp"
+
+namespace wabp {
+
+/// Starts the breaker-failure timers of one area's zones for trips that wabp has not sent: those of main protection,
+/// and its own in shadow mode. A trip input counts only once the substation has proven, by the fault rule and the
+/// persistence interlock, that a zone of its breaker is faulted. See journal/trip-inputs.md.
+class FailureInitiator {
+ public:
+  /// All arguments must outlive the initiator. No other member function allocates.
+  FailureInitiator(StationServices& station, const std::vector<LocalZone>& zones, const OrderReceiver& order_receiver);
+
+  /// Call it for each tick, once the history has its records.
+  void on_tick(Tick tick, Timestamp now);
+  /// Takes a verified `decision` of `zone` that shadow mode has inhibited.
+  void on_shadow_trip(const ZoneConfig& zone, const Decision& decision, const Evidence& evidence);
+  void discard_trips();
+
+  bool has_pending_trip() const { return has_pending_trip_; }
+
+ private:
+  /// A fault that the breaker must interrupt.
+  struct ProvenFault {
+    Window window;
+    Tick evidence_tick;
+    TripPhases phases;
+    bool is_partial = false;
+    bool is_from_shadow_trip = false;
+  };
+  /// A breaker of a line, transformer or bus zone.
+  struct Member {
+    const LocalZone* zone = nullptr;
+    /// In ZoneConfig::terminals and SubstationConfig::terminals.
+    std::size_t record_index = 0;
+    std::size_t terminal_index = 0;
+    /// The edge of the trip input or, without a valid input, the shadow trip.
+    std::optional<Tick> trip_tick;
+    std::optional<ProvenFault> fault;
+    bool has_input = false;
+    /// The trip at `trip_tick` has started the timer, or never will.
+    bool is_finished = true;
+  };
+
+  void update_member(Member& member, Tick tick, Timestamp now);
+  /// Examines the latest ticks with all records of the zone. Sets Member::fault or Member::is_finished if they decide.
+  void prove_fault(Member& member, Tick tick);
+  /// Returns false unless `evidence_` now has every record of `zone` at `tick`.
+  bool collect_evidence(const LocalZone& zone, Tick tick);
+  /// Returns nullopt unless `breakers` has the member's, and that reads closed in `evidence`.
+  std::optional<ProvenFault> make_fault(const Member& member, const Window& window, const Evidence& evidence,
+                                        std::span<const TerminalId> breakers) const;
+  void start_timer(Member& member, const ProvenFault& fault, Tick started_at, Tick tick);
+
+  StationServices& station_;
+  const OrderReceiver& order_receiver_;
+  std::vector<Member> members_;
+  Evidence evidence_;
+  Tick last_tick_;
+  bool has_pending_trip_ = false;
+};
+
+}  // namespace wabp

@@ -1,0 +1,66 @@
+#include <gmock/gmock.h>
+
+#include "node/area_harness/area_harness.hpp"
+
+namespace wabp {
+namespace {
+
+/// wabp has tripped a line, which stays open for 2 s.
+class LockoutTest : public testing::Test {
+ protected:
+  LockoutTest() { harness.run_for(700ms); }
+
+  TerminalId get_breaker() const { return harness.grid.get_record().faults.at(0).necessary_breakers.at(0); }
+  AreaHarness::Host& get_station() { return harness.get_host(get_terminal(harness.plan, get_breaker()).substation); }
+
+  std::vector<TerminalId> list_lockouts() {
+    std::vector<TerminalId> breakers;
+    for (const auto& [breaker, is_locked_out] : get_station().lockouts) {
+      if (is_locked_out) {
+        breakers.push_back(breaker);
+      }
+    }
+    return breakers;
+  }
+
+  AreaHarness harness{"[[event]]\nat_ms = 300\naction = 'fault'\nreclose_after_ms = 2000"};
+};
+
+TEST_F(LockoutTest, EndsOnceTheBreakerHasBeenClosedForTheResetTime) {
+  EXPECT_THAT(list_lockouts(), testing::ElementsAre(get_breaker()));
+  harness.run_for(4500ms);
+  EXPECT_THAT(list_lockouts(), testing::ElementsAre(get_breaker()));
+  harness.run_for(300ms);
+  EXPECT_THAT(list_lockouts(), testing::IsEmpty());
+}
+
+TEST_F(LockoutTest, OutlastsARestartAndAReplacement) {
+  AreaHarness::Host& station = get_station();
+  harness.kill_node(station.id);
+  station.lockouts.clear();
+  harness.start_node(station.id);
+  harness.run_for(100ms);
+  EXPECT_THAT(station.lockouts, testing::IsEmpty());
+  harness.run_for(400ms);
+  EXPECT_THAT(list_lockouts(), testing::ElementsAre(get_breaker()));
+  station.lockouts.clear();
+  harness.replace_node(station.id);
+  harness.run_for(300ms);
+  EXPECT_THAT(list_lockouts(), testing::ElementsAre(get_breaker()));
+}
+
+TEST_F(LockoutTest, WithoutAPositionOnlyACurrentEndsIt) {
+  get_station().alter_measurement = [](Measurement& measurement) {
+    for (TerminalMeasurement& terminal : measurement.terminals) {
+      terminal.has_position = false;
+      terminal.is_breaker_closed = true;
+    }
+  };
+  harness.run_for(4500ms);
+  EXPECT_THAT(list_lockouts(), testing::ElementsAre(get_breaker()));
+  harness.run_for(400ms);
+  EXPECT_THAT(list_lockouts(), testing::IsEmpty());
+}
+
+}  // namespace
+}  // namespace wabp

@@ -1,0 +1,152 @@
+#include <fmt/core.h>
+
+#include "testbed/simulation/simulated_run.hpp"
+
+namespace wabp {
+namespace {
+
+using testing::IsEmpty;
+using testing::SizeIs;
+
+class BackupDuty : public testing::TestWithParam<std::string> {
+ protected:
+  /// Adds a ground fault named `f` with `fault_keys` at 500 ms to `events`.
+  void simulate_fault(int delay_ms, const std::string& fault_keys, const std::string& events = "") {
+    const Scenario scenario =
+        parse_scenario(fmt::format("seed = 4\nduration_ms = 900\ngrid = {{substations = 8, station_layouts = '{}'}}\n"
+                                   "network.delay_ms = [2, 9]\nprotection.trip_delay_ms = {}\n"
+                                   "event = [{{at_ms = 500, action = 'fault', name = 'f', type = 'ag', {}}}, {}]",
+                                   GetParam(), delay_ms, fault_keys, events),
+                       "backup.toml");
+    run.record = simulate_scenario(scenario, make_plan(scenario)).record;
+    run.report = check_run(run.record);
+    for (const Violation& violation : run.report.violations) {
+      ADD_FAILURE() << violation.detail;
+    }
+    EXPECT_THAT(run.report.invalid_reasons, IsEmpty());
+  }
+
+  static std::string format_input_failure(std::string_view kind, int at_ms, int duration_ms = 2000) {
+    return fmt::format(
+        "{{at_ms = {}, action = 'instrument_failure', kind = '{}', target = 'terminal:f', duration_ms = {}}},", at_ms,
+        kind, duration_ms);
+  }
+
+  const FaultReport& get_fault() const { return run.report.faults.at(0); }
+
+  double get_clearing_time_ms() const {
+    const FaultPeriod& period = run.record.grid.faults.at(0).periods.at(0);
+    return to_milliseconds(period.until.value() - period.from);
+  }
+
+  std::vector<DecisionEntry> read_failure_decisions() const {
+    std::vector<DecisionEntry> entries;
+    run.record.final_logs.back().for_each_entry([&](const LogEntry& entry, ByteSpan /*bytes*/) {
+      if (const auto* decision = std::get_if<DecisionEntry>(&entry); decision && decision->decision.window.stage == 2) {
+        entries.push_back(*decision);
+      }
+    });
+    return entries;
+  }
+
+  SimulatedRun run;
+};
+
+TEST_P(BackupDuty, TripInputStartsTheFailureTimer) {
+  for (const std::string element : {"line", "bus", "transformer"}) {
+    simulate_fault(256, "local_clear_ms = 70, stuck_breaker = true, element = '" + element + "'");
+    EXPECT_EQ(get_fault().outcome, FaultOutcome::cleared_by_main) << element;
+    EXPECT_EQ(get_fault().later_stages.at(0).outcome, FaultOutcome::on_time) << element;
+    // The relay's 20 ms, the timeout, the two paths and the breaker.
+    EXPECT_THAT(get_clearing_time_ms(), testing::AllOf(testing::Gt(20 + 120 + 33), testing::Lt(20 + 120 + 20 + 50)));
+    EXPECT_TRUE(read_failure_decisions().at(0).evidence.records[0].record.monitor_state.is_from_trip_input);
+  }
+}
+
+TEST_P(BackupDuty, TimerStartsAtTheOwnTripWithoutAValidInput) {
+  simulate_fault(100, "local_clear_ms = 70, stuck_breaker = true", format_input_failure("trip_input_lost", 0));
+  EXPECT_EQ(get_fault().later_stages.at(0).outcome, FaultOutcome::on_time);
+  EXPECT_GT(get_clearing_time_ms(), 100 + 120 + 33);
+}
+
+TEST_P(BackupDuty, InputThatWasStuckBeforeTheFaultStartsNoTimer) {
+  simulate_fault(256, "position = 0.5", format_input_failure("trip_input_stuck", 480));
+  EXPECT_EQ(get_fault().outcome, FaultOutcome::on_time);
+  EXPECT_THAT(read_failure_decisions(), IsEmpty());
+}
+
+TEST_P(BackupDuty, SpuriousPulseDuringTheFaultStartsNoTimer) {
+  simulate_fault(256, "position = 0.5", format_input_failure("trip_input_stuck", 520, 60));
+  EXPECT_THAT(read_failure_decisions(), IsEmpty());
+}
+
+TEST_P(BackupDuty, SpuriousInputsBesideALastingFaultStartNoTimer) {
+  simulate_fault(256, "position = 0.5",
+                 "{at_ms = 510, action = 'instrument_failure', kind = 'trip_input_stuck', repeat = 60, every_ms = 0}");
+  EXPECT_EQ(get_fault().outcome, FaultOutcome::on_time);
+  EXPECT_THAT(read_failure_decisions(), IsEmpty());
+}
+
+TEST_P(BackupDuty, BlockOfTheZoneOrBreakerDisablesTheInput) {
+  for (const std::string scope : {"zone", "breaker"}) {
+    simulate_fault(256, "local_clear_ms = 70, stuck_breaker = true",
+                   "{at_ms = 0, action = 'block', target = 'terminal:f', scope = '" + scope + "'}");
+    EXPECT_THAT(read_failure_decisions(), IsEmpty()) << scope;
+  }
+}
+
+TEST_P(BackupDuty, LockoutBlocksTheRecloseAfterItsOwnTripOnly) {
+  const std::string keys = "reclose_after_ms = 300, permanent = true, obeys_lockout = true";
+  simulate_fault(100, keys);
+  EXPECT_EQ(run.record.grid.faults[0].locked_out_breakers, get_fault().necessary_breakers);
+  EXPECT_THAT(run.record.grid.faults[0].periods, SizeIs(1));
+  run.record.grid.faults[0].locked_out_breakers.pop_back();
+  EXPECT_THAT(check_run(run.record).violations.at(0).detail, testing::HasSubstr("reclosed without a lockout"));
+  simulate_fault(100, keys + ", local_clear_ms = 70");
+  EXPECT_THAT(run.record.grid.faults[0].locked_out_breakers, IsEmpty());
+  EXPECT_THAT(run.record.grid.faults[0].periods, SizeIs(2));
+}
+
+TEST_P(BackupDuty, CheckerRejectsAFailureStageWithinItsTimeout) {
+  simulate_fault(256, "local_clear_ms = 70, stuck_breaker = true");
+  for (BreakerOperation& operation : run.record.grid.breaker_operations) {
+    operation.tripped_at += operation.origin == TripOrigin::primary_relay ? 30ms : 0ms;
+  }
+  EXPECT_THAT(check_run(run.record).violations.at(0).detail, testing::HasSubstr("less than a breaker-failure timeout"));
+}
+
+TEST_P(BackupDuty, ShadowModeEvaluatesTheFailureStageAndTripsNothing) {
+  const std::string zone_order = "{at_ms = 0, action = 'shadow_on', target = 'terminal:f'},";
+  for (const std::string& events : {std::string("{at_ms = 0, action = 'shadow_on'}"), zone_order,
+                                    zone_order + format_input_failure("trip_input_lost", 0)}) {
+    simulate_fault(0, "local_clear_ms = 60, stuck_breaker = true", events);
+    EXPECT_EQ(get_fault().inhibition, Verdict::shadow) << events;
+    EXPECT_EQ(get_fault().later_stages.at(0).inhibition, Verdict::shadow) << events;
+    EXPECT_EQ(run.count_remote_trips(), 0) << events;
+  }
+}
+
+TEST_P(BackupDuty, ShadowModeTakesNoSlowRelayForAFailedBreaker) {
+  simulate_fault(0, "position = 0.5", "{at_ms = 0, action = 'shadow_on', target = 'terminal:f'}");
+  EXPECT_THAT(read_failure_decisions(), IsEmpty());
+}
+
+TEST_P(BackupDuty, TimerOfAShadowTripStaysInhibitedAfterShadowModeEnds) {
+  simulate_fault(0, "position = 0.5",
+                 "{at_ms = 0, action = 'shadow_on', duration_ms = 600}," + format_input_failure("trip_input_lost", 0));
+  EXPECT_THAT(read_failure_decisions(), testing::Not(IsEmpty()));
+  EXPECT_EQ(run.count_remote_trips(), 0);
+}
+
+TEST_P(BackupDuty, ShadowModeOfOneZoneLeavesTheOthersArmed) {
+  simulate_fault(0, "local_clear_ms = 60",
+                 "{at_ms = 0, action = 'shadow_on', target = 'terminal:f'}, {at_ms = 100, action = 'shadow_off'},"
+                 "{at_ms = 800, action = 'fault', element = 'bus'}");
+  EXPECT_EQ(get_fault().inhibition, Verdict::shadow);
+  EXPECT_EQ(run.report.faults.at(1).outcome, FaultOutcome::on_time);
+}
+
+INSTANTIATE_TEST_SUITE_P(Layouts, BackupDuty, testing::Values("single", "mixed"));
+
+}  // namespace
+}  // namespace wabp
