@@ -42,4 +42,5 @@ A source with A-C-B rotation exchanges phases B and C for the fault rule. The re
 - The Python package `comtrade` 0.3.5 read a record of 640 samples and 68 channels without a warning, and a plot showed the fault, the opening and the reclose where the sequence of events has them.
 - On a log of 100,000 decisions with recordings (826 MB, `write_history --recordings`), `--report` took 0.24 s, `--csv` 0.18 s and a plain `explain` 0.11 s; one run each, on a loaded 32-core VM.
 - A substation's resident memory grew by 0.14 to 0.35 MB for the smallest to the largest of 24 (15 terminals), with the text log's thread; one run each. It was 7.8 to 10.6 MB before.
+- The recorder takes 1.4% of a simulated storm's CPU time by `perf`, nearly all of it for sampling.
 - [The outstation's entry](iec104-outstation.md#a-storm-beside-clients) has the storm during which reports are written.
