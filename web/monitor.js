@@ -361,6 +361,7 @@ function listFailedParts(area, alarm) {
       return area.standby_fit === false ? [area.standby] : [];
     case "bad_measurement":
       return [...(area.failed_cores ?? []).map(({terminal, core, zone}) => `CT core ${core} of ${terminal} (${zone})`),
+        ...(area.failed_trip_inputs ?? []).map(({terminal}) => `trip input of ${terminal}`),
         ...listZones((row) => row.health === "bad_quality")];
     default:
       return listZones((row) => row.inhibition === alarm || row.health === (ALARM_HEALTHS[alarm] ?? alarm));

@@ -8,12 +8,16 @@ namespace wabp {
 
 std::string quote_text(std::string_view text) { return fmt::format("{:?}", text); }
 
+void log_state_change(std::string_view name, bool is_raised, std::string_view fields) {
+  spdlog::log(is_raised ? spdlog::level::warn : spdlog::level::info, "{} {}{}", name, is_raised ? "raised" : "cleared",
+              fields);
+}
+
 void log_alarm_changes(AlarmSet previous, AlarmSet current, std::string_view fields) {
   for (std::size_t index = 0; index < kEnumeratorCount<Alarm>; ++index) {
     const auto alarm = static_cast<Alarm>(index);
     if (const bool is_raised = current.contains(alarm); is_raised != previous.contains(alarm)) {
-      spdlog::log(is_raised ? spdlog::level::warn : spdlog::level::info, "alarm {} {}{}", get_name(alarm),
-                  is_raised ? "raised" : "cleared", fields);
+      log_state_change(fmt::format("alarm {}", get_name(alarm)), is_raised, fields);
     }
   }
 }

@@ -12,6 +12,8 @@ namespace wabp {
 /// Puts `text` in quotes, and escapes what could end the field or the line.
 std::string quote_text(std::string_view text);
 
+void log_state_change(std::string_view name, bool is_raised, std::string_view fields);
+
 /// Logs each alarm that differs between `previous` and `current`. `fields` follows its name.
 void log_alarm_changes(AlarmSet previous, AlarmSet current, std::string_view fields = "");
 

@@ -89,12 +89,36 @@ std::vector<FaultEvent> MasterEventLog::log_entries(Duration now) {
   return events;
 }
 
+void MasterEventLog::log_conditions(const SubstationLinkStatus& link) {
+  constexpr std::array kConditions{std::pair(CoreCondition::locked_out, "lockout"),
+                                   std::pair(CoreCondition::trip_input_failed, "failed_trip_input"),
+                                   std::pair(CoreCondition::first_core_failed, "failed_core_1"),
+                                   std::pair(CoreCondition::second_core_failed, "failed_core_2")};
+  CoreReport& logged = logged_conditions_[link.substation];
+  // With other zones, the substation numbers its terminals differently.
+  if (!link.is_reachable || link.has_config_mismatch || link.cores.bytes == logged.bytes) {
+    return;
+  }
+  const std::vector<TerminalId> terminals =
+      list_reported_terminals(catalog_.get_master().zones, catalog_.get_area().id, link.substation);
+  for (const auto& [condition, name] : kConditions) {
+    for (std::size_t index = 0; index < terminals.size(); ++index) {
+      if (const bool is_raised = link.cores.has_condition(condition, index, terminals.size());
+          is_raised != logged.has_condition(condition, index, terminals.size())) {
+        log_state_change(name, is_raised, " terminal=" + quote_text(catalog_.get_terminal_name(terminals[index])));
+      }
+    }
+  }
+  logged = link.cores;
+}
+
 void MasterEventLog::log_alarms(const MasterStatus& status, Duration now) {
   if (now < started_at_ + kAlarmStartDelay) {
     return;
   }
   log_alarm_changes(std::exchange(logged_alarms_, status.alarms), status.alarms);
   for (const SubstationLinkStatus& link : status.substations) {
+    log_conditions(link);
     AlarmSet& logged_alarms = logged_substation_alarms_[link.substation];
     const AlarmSet alarms = get_substation_alarms(link, logged_alarms);
     if (alarms != logged_alarms) {

@@ -12,7 +12,8 @@ namespace wabp {
 /// unreachable, its own are `last_known_alarms`.
 AlarmSet get_substation_alarms(const SubstationLinkStatus& link, AlarmSet last_known_alarms);
 
-/// Writes a master's faults, orders and alarms, and the alarms of its substations, to the text log.
+/// Writes a master's faults, orders and alarms, and the alarms, lockouts and failed inputs of its substations, to the
+/// text log.
 class MasterEventLog {
  public:
   /// Bytes for the EventFeed: about 1,500 line trips.
@@ -30,6 +31,7 @@ class MasterEventLog {
 
  private:
   void log_entry(const LogEntry& entry);
+  void log_conditions(const SubstationLinkStatus& link);
 
   const AreaCatalog& catalog_;
   EventFeed& feed_;
@@ -39,6 +41,7 @@ class MasterEventLog {
   boost::circular_buffer<decltype(SignedOrder::signature)> logged_orders_{4 * kTrackedOrderCount};
   AlarmSet logged_alarms_;
   std::map<NodeId, AlarmSet> logged_substation_alarms_;
+  std::map<NodeId, CoreReport> logged_conditions_;
 };
 
 }  // namespace wabp

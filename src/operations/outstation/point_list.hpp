@@ -14,7 +14,7 @@ BOOST_DEFINE_FIXED_ENUM_CLASS(AreaSignal, std::uint8_t, area_protected, area_deg
                               primary_is_holder, standby_is_holder, this_master_is_holder, events_lost)
 BOOST_DEFINE_FIXED_ENUM_CLASS(SubstationSignal, std::uint8_t, substation_reachable, substation_alarm)
 BOOST_DEFINE_FIXED_ENUM_CLASS(ZoneSignal, std::uint8_t, zone_protected, zone_healthy, zone_blocked, zone_in_shadow_mode,
-                              tripped, trip_inhibited, trip_missed, fault_refused, cleared_by_main)
+                              tripped, trip_inhibited, trip_missed, fault_refused, cleared_by_main, zone_locked_out)
 
 constexpr PointAddress get_address(AreaSignal signal) { return 1 + to_underlying(signal); }
 constexpr PointAddress get_address(Alarm alarm) { return 100 + to_underlying(alarm); }

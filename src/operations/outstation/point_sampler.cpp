@@ -36,7 +36,16 @@ void add_zone_points(const AreaCatalog& catalog, const OrderedJson& summary, Add
     addresses.add_if(get_address(zone, ZoneSignal::zone_blocked), !row["inhibition"].is_null() && !is_in_shadow_mode);
     addresses.add_if(get_address(zone, ZoneSignal::zone_in_shadow_mode), is_in_shadow_mode);
   }
+  std::set<std::string> locked_out_breakers;
+  for (const OrderedJson& row : summary["locked_out_breakers"]) {
+    locked_out_breakers.insert(row["terminal"].get<std::string>());
+  }
+  const auto is_locked_out = [&](const ZoneTerminal& breaker) {
+    return locked_out_breakers.contains(catalog.get_terminal_name(breaker.terminal));
+  };
   for (const ZoneConfig& zone : catalog.get_master().zones) {
+    addresses.add_if(get_address(zone.id, ZoneSignal::zone_locked_out),
+                     !locked_out_breakers.empty() && std::ranges::any_of(zone.breakers, is_locked_out));
     for (const ZoneSignal signal : {ZoneSignal::zone_protected, ZoneSignal::zone_healthy}) {
       addresses.add_if(get_address(zone.id, signal), !unprotected_zones.contains(zone.id));
     }

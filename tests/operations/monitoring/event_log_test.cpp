@@ -134,6 +134,19 @@ TEST_F(EventLog, AlarmNamesItsSubstationAndOutlastsAnOutage) {
   EXPECT_THAT(take_lines(), ElementsAre("alarm substation_unreachable raised substation=\"alder\""));
 }
 
+TEST_F(EventLog, LockoutNamesItsBreakerAndOutlastsAnOutage) {
+  MasterStatus status{.substations = {{.substation = kSubstation, .is_reachable = true}}};
+  status.substations[0].cores.add_condition(CoreCondition::locked_out, 0, 1);
+  event_log->log_alarms(status, 2s);
+  EXPECT_THAT(take_lines(), ElementsAre("lockout raised terminal=\"alder/1\""));
+  status.substations[0] = {.substation = kSubstation};
+  event_log->log_alarms(status, 3s);
+  EXPECT_THAT(take_lines(), ElementsAre(StartsWith("alarm substation_unreachable raised")));
+  status.substations[0].is_reachable = true;
+  event_log->log_alarms(status, 4s);
+  EXPECT_THAT(take_lines(), testing::Contains("lockout cleared terminal=\"alder/1\""));
+}
+
 TEST_F(EventLog, SubstationLogsEachVerdictOnceAndOnlyItsOwnOrders) {
   CommandEntry command = make_command_entry(5);
   const SubstationDaemonConfig config{

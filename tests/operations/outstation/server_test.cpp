@@ -121,6 +121,14 @@ TEST_F(OutstationServer, ServesTheStateAndItsChanges) {
   EXPECT_EQ(read_events(), expected);
 }
 
+TEST_F(OutstationServer, ShowsALockoutAndTheShadowModeOfOneZone) {
+  start_server();
+  status.substations[0].cores.add_condition(CoreCondition::locked_out, 0, 1);
+  status.zone_ownerships = {{.inhibition = Alarm::shadow_mode}};
+  publish_status();
+  EXPECT_EQ(read_events(), (Events{{1, 0}, {3, 1}, {1'000'140, 0}, {1'000'143, 1}, {1'000'149, 1}}));
+}
+
 TEST_F(OutstationServer, HandoverTogglesNoZoneButALostHolderDoes) {
   start_server();
   status.authority.holds_authority = false;
