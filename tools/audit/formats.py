@@ -61,7 +61,7 @@ SCHEMAS = {
     "Link": "_:str _:d _:*I",
     "Connection": "_:8s _:?I",
     "Description": "_:str _:9s started_at:q ended_at:q areas:*Area zones:*Zone node_names:*str _:*str _:*Link "
-                   "_:8s _:*Connection terminal_breakers:*I _:B",
+                   "_:8s _:*Connection terminal_breakers:*I _:*14s _:B",
     "Lateness": "_:str _:40s",
     "Measurement": "_:str _:d",
     "Host": "_:str _:*H _:?q _:*Lateness _:*16s _:*Measurement _:*18s",

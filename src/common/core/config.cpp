@@ -24,6 +24,14 @@ SubstationSet get_substations(const std::vector<ZoneTerminal>& terminals) {
   return substations;
 }
 
+SubstationSet get_far_substations(const DeadStationConfig& station) {
+  std::vector<ZoneTerminal> terminals;
+  std::ranges::transform(station.far_terminals, std::back_inserter(terminals), [](const FarTerminal& far) {
+    return ZoneTerminal{far.terminal, far.substation};
+  });
+  return get_substations(terminals);
+}
+
 BreakerDigest compute_breaker_digest(const ZoneConfig& zone) {
   constexpr std::uint32_t kPolynomial = 0x864CFB;
   constexpr std::uint32_t kInitialRemainder = 0xB704CE;

@@ -80,11 +80,13 @@ struct DeadStationConfig {
   NodeId substation{};
   /// From the onset until the window's start.
   Duration delay{};
+  /// The magnitude of the substation's planned load and shunts.
+  std::int32_t load_milli_pu = 0;
   std::vector<FarTerminal> far_terminals;
 
   bool operator==(const DeadStationConfig&) const = default;
 };
-BOOST_DESCRIBE_STRUCT(DeadStationConfig, (), (substation, delay, far_terminals))
+BOOST_DESCRIBE_STRUCT(DeadStationConfig, (), (substation, delay, load_milli_pu, far_terminals))
 
 struct ZoneConfig {
   ZoneId id{};
@@ -204,6 +206,9 @@ BOOST_DESCRIBE_STRUCT(SubstationConfig, (), (id, name, frequency_hz, areas, buse
 
 /// Returns the distinct substations of `terminals` in ascending order. Throws InputError past kMaxTargetSubstations.
 SubstationSet get_substations(const std::vector<ZoneTerminal>& terminals);
+
+/// Returns the distinct substations of `station.far_terminals` in ascending order.
+SubstationSet get_far_substations(const DeadStationConfig& station);
 
 BreakerDigest compute_breaker_digest(const ZoneConfig& zone);
 

@@ -26,6 +26,12 @@ BOOST_DESCRIBE_STRUCT(ZoneSettings, (), (pickup_milli_pu, slope1_percent, slope2
 inline constexpr ZoneSettings kDefaultLineSettings{};
 inline constexpr ZoneSettings kDefaultTransformerSettings{};
 inline constexpr ZoneSettings kDefaultBusSettings{.slope1_percent = 10, .slope2_percent = 10};
+/// A dead-station zone uses neither `slope2_percent` nor `trip_delay`.
+inline constexpr ZoneSettings kDefaultDeadStationSettings{.pickup_milli_pu = 400};
+inline constexpr Duration kMinDeadStationDelay = 50ms;
+inline constexpr Duration kMaxDeadStationDelay = 1000ms;
+/// Most terminals of one substation in a dead-station zone.
+inline constexpr std::size_t kMaxFarTerminalsPerSubstation = 16;
 
 /// Settings of one substation's direction elements and supervision.
 struct MeasurementSettings {

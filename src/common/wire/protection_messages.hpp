@@ -10,6 +10,7 @@
 #include "common/core/log_entry.hpp"
 #include "common/core/node.hpp"
 #include "common/wire/authority_messages.hpp"
+#include "common/wire/dead_station_messages.hpp"
 #include "common/wire/epoch_knowledge.hpp"
 #include "common/wire/record_block.hpp"
 
@@ -281,8 +282,8 @@ struct RefusalNotice {
   }
 };
 
-using ProtectionMessage =
-    std::variant<Frame, Command, StagedDecision, Acknowledgement, ForwardedEvidence, RelayRequest, MasterHeartbeat,
-                 SubstationHeartbeat, RefusalNotice, DryRun, PathProbe, FarEndRecord, FarEndRequest>;
+using ProtectionMessage = std::variant<Frame, Command, StagedDecision, Acknowledgement, ForwardedEvidence, RelayRequest,
+                                       MasterHeartbeat, SubstationHeartbeat, RefusalNotice, DryRun, PathProbe,
+                                       FarEndRecord, FarEndRequest, DeadStationReport, StationProbe, StationHeard>;
 
 }  // namespace wabp

@@ -89,7 +89,8 @@ void CommandDispatcher::dispatch_decision(const ZoneConfig& zone, const Window& 
   const Role role = get_role(now);
   const Timestamp sent_at = transmit_decision(decision, role, now);
   decision.forwarded_tick = evidence.tick;
-  for (const TaggedRecord& tagged : evidence.records) {
+  // The evidence of a dead-station stage is not of the zone's terminals, and has no blocks.
+  for (const TaggedRecord& tagged : as_span(evidence.records).first(zone.terminals.size())) {
     decision.forwarded_blocks.push_back(blocks_.get_block(evidence.tick, tagged.record));
   }
   forward_evidence(decision, now);

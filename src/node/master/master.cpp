@@ -51,6 +51,7 @@ void Master::update_clock(const ClockReading& clock) {
     engine_.on_clock_fault(now_);
     links_.on_clock_fault();
     refusals_.on_clock_fault();
+    dead_stations_.on_clock_fault();
     if (std::chrono::abs(clock_monitor_.get_last_step()) > kMaxBridgedStep) {
       discard_records();
       links_.end_frame_runs();
@@ -115,6 +116,10 @@ bool Master::on_common_message(const Envelope& envelope, const T& message) {
   } else if constexpr (std::is_same_v<T, AuditReceipt>) {
     order_dispatcher_.on_audit_receipt(envelope.sender, message);
     return true;
+  } else if constexpr (std::is_same_v<T, DeadStationReport>) {
+    return dead_stations_.on_report(envelope, message, now_);
+  } else if constexpr (std::is_same_v<T, StationHeard>) {
+    return envelope.sender == peer_ && dead_stations_.on_peer_message(message, now_);
   } else if constexpr (std::is_same_v<T, OrderSync>) {
     orders_.on_message(envelope.sender, message, now_);
     return true;
@@ -330,6 +335,7 @@ void Master::on_timer(const ClockReading& clock, Timestamp drained_until) {
 void Master::process_refusals(Timestamp drained_until) {
   refusals_.set_held_epoch(authority_.get_held_epoch(now_));
   engine_.on_timer(drained_until, clock_monitor_.is_good());
+  dead_stations_.on_timer(drained_until);
   refusals_.log_due_refusals();
   if (refusals_.is_notice_due()) {
     refusals_.send_notice(engine_, clock_monitor_.is_good());

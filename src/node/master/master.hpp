@@ -4,6 +4,7 @@
 #include "common/wire/network_monitor.hpp"
 #include "node/master/command_dispatcher.hpp"
 #include "node/master/coverage_recorder.hpp"
+#include "node/master/dead_station_stage.hpp"
 #include "node/master/dry_run_sender.hpp"
 #include "node/master/frame_scheduler.hpp"
 #include "node/master/load_shedder.hpp"
@@ -90,6 +91,7 @@ class Master final : public Node, private DecisionListener, private FrameEvaluat
   CommandDispatcher dispatcher_;
   OrderDispatcher order_dispatcher_;
   DryRunSender dry_runs_{config_, endpoint_, authority_, links_, engine_, blocks_, orders_, detours_, clock_monitor_};
+  DeadStationStage dead_stations_{config_, links_, endpoint_, *this};
 
   Timestamp now_;
   Timestamp last_received_at_;

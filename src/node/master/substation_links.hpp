@@ -28,6 +28,11 @@ class SubstationLinks {
     return entry == indices_.end() ? std::nullopt : std::optional(entry->second);
   }
 
+  /// Returns whether a heartbeat of `substation` has recently arrived.
+  bool is_heard(NodeId substation) const {
+    return clock_monitor_.get_monotonic_time() < links_[indices_.at(substation)].heartbeat_expiry;
+  }
+
   /// Returns the measured one-way delay, or nullopt if frames are not arriving.
   std::optional<Duration> find_path_delay(NodeId substation, Timestamp now) const;
 

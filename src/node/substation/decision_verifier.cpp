@@ -66,6 +66,10 @@ Verdict verify_decision(const ProvenDecision& content, const LocalZone& zone, co
   if (now >= get_window_close_time(content.decision.window, *settings, timing)) {
     return Verdict::window_closed;
   }
+  if (zone.config->dead_station) {
+    return station.dead_stations.verify_window(content.decision.window, *settings, content.evidence_tick, now,
+                                               evidence);
+  }
   if (const std::optional<Verdict> rejection = collect_evidence(content, zone, station, evidence)) {
     return *rejection;
   }

@@ -80,7 +80,9 @@ DryRunVerdict DryRunExecutor::judge_zone(const LocalZone& zone, const DryRun& ru
   if (station_.breaker_driver.has_failed_output()) {
     return {Verdict::trip_output_failed};
   }
-  if (const std::optional<DryRunVerdict> error = find_evidence_error(zone)) {
+  if (const std::optional<DryRunVerdict> error = zone.config->dead_station
+                                                     ? station_.dead_stations.find_evidence_error(zone.config->id, now)
+                                                     : find_evidence_error(zone)) {
     return *error;
   }
   if (run.is_shadow || order_receiver_.get_orders().is_shadow_mode(zone.config->id)) {

@@ -31,7 +31,7 @@ FrameSender::FrameSender(StationServices& station, const AreaConfig& area, const
   std::map<std::size_t, Terminal> terminals;
   for (const LocalZone& zone : zones) {
     const bool is_local = std::ranges::count(zone.terminal_indices, std::optional<std::size_t>{}) == 0;
-    if (is_local) {
+    if (is_local && !zone.terminal_indices.empty()) {
       local_zones_.push_back(&zone);
     }
     for (const std::optional<std::size_t>& index : zone.terminal_indices) {

@@ -26,7 +26,7 @@ std::size_t get_history_slot(Tick tick) {
 
 PersistenceInterlock::PersistenceInterlock(const SubstationConfig& config) {
   for (const ZoneConfig& zone_config : config.zones) {
-    if (zone_config.kind == ZoneKind::breaker_failure) {
+    if (zone_config.kind == ZoneKind::breaker_failure || zone_config.kind == ZoneKind::dead_station) {
       continue;
     }
     Zone& zone = zones_.emplace_back(Zone{zone_config.id, zone_config.settings});
@@ -150,7 +150,7 @@ bool PersistenceInterlock::has_branch_differential_persisted(const Zone& zone, c
 bool PersistenceInterlock::permits_trip(const Window& window, const Evidence& evidence, const RecordHistory& history,
                                         const FarEndExchange& far_ends) const {
   const auto zone = std::ranges::find(zones_, window.zone, &Zone::id);
-  // The timer of a breaker failure has outlasted any pulse.
+  // The timer of a breaker failure or a dead station has outlasted any pulse.
   if (zone == zones_.end()) {
     return true;
   }

@@ -4,6 +4,7 @@
 #include "common/wire/authenticator.hpp"
 #include "common/wire/endpoint.hpp"
 #include "node/substation/core_reporter.hpp"
+#include "node/substation/dead_station_exchange.hpp"
 #include "node/substation/disturbance_recorder.hpp"
 #include "node/substation/lockout_monitor.hpp"
 #include "node/substation/persistence_interlock.hpp"
@@ -28,6 +29,7 @@ struct StationServices {
   StationMonitor monitor;
   PersistenceInterlock interlock;
   FarEndExchange far_ends;
+  DeadStationExchange dead_stations;
   CoreReporter core_reporter;
   RecordHistory history;
   DisturbanceRecorder recorder{config, log};

@@ -21,6 +21,7 @@ Substation::Substation(const SubstationConfig& config, const KeyRing& keys, Tran
                .monitor = StationMonitor(config),
                .interlock = PersistenceInterlock(config),
                .far_ends = FarEndExchange(config),
+               .dead_stations = DeadStationExchange(config, station_.endpoint, start.time),
                .core_reporter = CoreReporter(config),
                .history = RecordHistory(config.terminals.size())},
       transport_(transport),
@@ -40,6 +41,7 @@ void Substation::update_clock(const ClockReading& clock) {
   if (station_.clock_monitor.detect_fault(clock)) {
     station_.endpoint.on_clock_step(station_.clock_monitor.get_last_step());
     station_.far_ends.discard_records();
+    station_.dead_stations.on_clock_fault(now_);
     last_read_tick_ = to_tick(now_);
     // The ticks continue without a gap, although a breaker may open and reclose before the clock reaches the next one.
     if (station_.clock_monitor.get_last_step() < -kMaxBridgedStep) {
@@ -72,6 +74,8 @@ bool Substation::on_message(const Envelope& envelope, AreaMember* master_area, c
     return is_expected;
   } else if constexpr (std::is_same_v<T, FarEndRequest>) {
     return station_.far_ends.on_request(envelope.sender, message);
+  } else if constexpr (requires { station_.dead_stations.on_message(envelope, message, now_); }) {
+    return station_.dead_stations.on_message(envelope, message, now_);
   } else if constexpr (std::is_same_v<T, OrderQuery>) {
     return master_area == nullptr && std::ranges::any_of(members_, [&](const auto& member) {
              return member->on_order_query(envelope.sender, message, now_);
@@ -151,6 +155,7 @@ void Substation::on_timer(const ClockReading& clock, Timestamp drained_until) {
       member->send_heartbeats(status.alarms, now_);
       reported_alarms_.bits |= status.alarms.bits;
     }
+    station_.dead_stations.send_probes(now_);
     log_epoch();
   }
   station_.recorder.on_timer(
@@ -215,6 +220,7 @@ void Substation::process_measurement(const Measurement& measurement) {
       member->on_disturbance(now_);
     }
   }
+  station_.dead_stations.on_records(station_.monitor.get_completed(measurement), records, now_);
   station_.far_ends.send_due_records(station_.monitor.get_completed(measurement), station_.history, station_.endpoint,
                                      now_);
   station_.recorder.add_tick(station_.monitor.get_completed(measurement), records);
@@ -225,6 +231,7 @@ Timestamp Substation::get_next_deadline() const {
   constexpr Duration kMaxTimerInterval = 18ms;
   Timestamp deadline = now_ + kMaxTimerInterval;
   Tick required_tick = station_.far_ends.is_command_open(last_read_tick_ + 1ms) ? last_read_tick_ + 1ms : Tick::max();
+  required_tick = std::min(required_tick, station_.dead_stations.get_next_send_tick(last_read_tick_, now_));
   for (const auto& member : members_) {
     deadline = std::min(deadline, member->get_next_deadline());
     required_tick = std::min(required_tick, member->get_next_send_tick(last_read_tick_));

@@ -14,6 +14,9 @@ AreaCatalog::AreaCatalog(const MasterDaemonConfig& config) : config_(config) {
     for (const auto& [terminal, name] : zone.terminal_names.value_or(std::vector<TerminalName>{})) {
       terminal_names_[terminal] = name;
     }
+    for (const FarTerminal& far : zone.dead_station.value_or(DeadStationConfig{}).far_terminals) {
+      terminal_substations_[far.terminal] = far.substation;
+    }
     for (const auto* terminals : {&zone.terminals, &zone.breakers}) {
       for (const ZoneTerminal& terminal : *terminals) {
         terminal_substations_[terminal.terminal] = terminal.substation;

@@ -115,6 +115,25 @@ void add_traced_evidence(const FaultHistory& fault, const ZoneConfig& zone, Orde
   }
 }
 
+/// The logs hold the far ends' currents of the deciding tick, but not the samples that the rule evaluates.
+void add_dead_station(const FaultHistory& fault, const DeadStationConfig& station, OrderedJson& explanation) {
+  std::set<std::string> refused_zones;
+  for (const RefusalEntry& entry : fault.get_entries<RefusalEntry>()) {
+    const ZoneConfig* zone = fault.catalog->find_zone(entry.refusal.window.zone);
+    if (zone != nullptr && zone->id != fault.window.zone) {
+      refused_zones.insert(zone->name);
+    }
+  }
+  for (OrderedJson& frame : explanation["frames"]) {
+    frame["since_ms"] = nullptr;
+  }
+  explanation["rule"].clear();
+  explanation["dead_station"] = fault.catalog->get_node_name(station.substation);
+  explanation["onset_time"] = format_time(fault.window.start - station.delay);
+  explanation["dead_station_delay_ms"] = to_milliseconds(station.delay);
+  explanation["refused_zones"] = refused_zones;
+}
+
 }  // namespace
 
 std::string format_epoch(Epoch epoch) { return fmt::format("epoch {}", to_underlying(epoch)); }
@@ -157,7 +176,7 @@ OrderedJson make_timeline(const FaultHistory& fault) {
       }
     }
   }
-  for (const RefusalEntry& entry : fault.get_entries<RefusalEntry>()) {
+  for (const RefusalEntry& entry : fault.get_own_refusals()) {
     if (entry.refusal.reason == RefusalReason::cleared_by_main) {
       add_step(entry.time, entry.reporter, get_name(entry.refusal.reason), "interrupted within the trip delay");
       continue;
@@ -185,6 +204,9 @@ OrderedJson explain_fault(const FaultHistory& fault) {
   const ZoneConfig* zone = fault.catalog->find_zone(fault.window.zone);
   if (zone != nullptr && fault.decision_copy_count == 0) {
     add_traced_evidence(fault, *zone, explanation);
+  }
+  if (zone != nullptr && zone->dead_station) {
+    add_dead_station(fault, *zone->dead_station, explanation);
   }
   return explanation;
 }

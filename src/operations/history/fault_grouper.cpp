@@ -85,6 +85,46 @@ void group_zone_windows(const WindowList& zone_windows, RowMembers& rows) {
   }
 }
 
+/// Returns whether `row` has only refusals, of which one names `substation` as missing.
+bool is_refused_without(const WindowList& row, NodeId substation) {
+  const auto names_substation = [&](const FaultHistory* window) {
+    return std::ranges::any_of(window->get_entries<RefusalEntry>(), [&](const RefusalEntry& entry) {
+      return std::ranges::count(entry.refusal.substations, substation) > 0;
+    });
+  };
+  return std::ranges::all_of(row, [](const FaultHistory* window) { return window->decision_copy_count == 0; }) &&
+         std::ranges::any_of(row, names_substation);
+}
+
+/// A fault at a silent station refuses each of its zones again and again. Moves those rows into that of the latest
+/// dead-station stage whose onset they follow.
+void join_dead_station_rows(RowMembers& rows) {
+  std::vector<std::pair<const FaultHistory*, const DeadStationConfig*>> stages;
+  for (const auto& [row, members] : rows) {
+    const ZoneConfig* zone =
+        row->window.stage == kDeadStationStage ? row->catalog->find_zone(row->window.zone) : nullptr;
+    if (zone != nullptr && zone->dead_station) {
+      stages.emplace_back(row, &*zone->dead_station);
+    }
+  }
+  std::ranges::sort(stages, std::greater(), [](const auto& stage) { return get_sort_key(stage.first->window); });
+  for (const auto& [stage, station] : stages) {
+    const Timestamp earliest_start =
+        stage->window.start - station->delay - stage->catalog->get_area().timing.window_length;
+    for (auto row = rows.begin(); row != rows.end();) {
+      const Window& window = row->first->window;
+      if (window.stage == 1 && window.start >= earliest_start &&
+          window.start <= stage->window.start + kMaxContinuationTime &&
+          is_refused_without(row->second, station->substation)) {
+        std::ranges::copy(row->second, std::back_inserter(rows.at(stage)));
+        row = rows.erase(row);
+      } else {
+        ++row;
+      }
+    }
+  }
+}
+
 RowMembers group_windows(const std::deque<FaultHistory>& windows) {
   std::map<ZoneId, WindowList> windows_by_zone;
   for (const FaultHistory& current : windows) {
@@ -95,6 +135,7 @@ RowMembers group_windows(const std::deque<FaultHistory>& windows) {
     std::ranges::sort(zone_windows, {}, [](const FaultHistory* item) { return get_sort_key(item->window); });
     group_zone_windows(zone_windows, rows);
   }
+  join_dead_station_rows(rows);
   return rows;
 }
 

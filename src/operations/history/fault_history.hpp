@@ -42,6 +42,21 @@ struct FaultHistory {
     }
     return selected;
   }
+
+  /// Returns whether `is_selected` accepts the row's zone, or that of a refusal which the row includes.
+  template <class Predicate>
+  bool concerns_zone(Predicate is_selected) const {
+    const auto is_of_selected_zone = [&](const RefusalEntry& entry) { return is_selected(entry.refusal.window.zone); };
+    return is_selected(window.zone) ||
+           (window.stage == kDeadStationStage && std::ranges::any_of(get_entries<RefusalEntry>(), is_of_selected_zone));
+  }
+
+  /// Omits the refusals of other zones that the row of a dead-station stage includes.
+  std::vector<RefusalEntry> get_own_refusals() const {
+    std::vector<RefusalEntry> refusals = get_entries<RefusalEntry>();
+    std::erase_if(refusals, [this](const RefusalEntry& entry) { return entry.refusal.window.zone != window.zone; });
+    return refusals;
+  }
 };
 
 /// Orders the rows of the history, oldest first.

@@ -62,7 +62,7 @@ FaultFacts::FaultFacts(const FaultHistory& fault) {
 void add_refusal(const FaultHistory& fault, OrderedJson& summary) {
   summary["outcome"] = fault.may_lack_decision ? get_name(Outcome::unconfirmed) : "refused";
   std::set<NodeId> substations;
-  for (const RefusalEntry& entry : fault.get_entries<RefusalEntry>()) {
+  for (const RefusalEntry& entry : fault.get_own_refusals()) {
     // One master's complete records of the clearance outweigh what other nodes missed.
     if (entry.refusal.reason == RefusalReason::cleared_by_main) {
       summary.update({{"outcome", get_name(entry.refusal.reason)}, {"reason", nullptr}});

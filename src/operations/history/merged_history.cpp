@@ -50,6 +50,9 @@ std::set<NodeId> list_zone_substations(const AreaCatalog& catalog,
   for (const ZoneConfig& zone : catalog.get_master().zones) {
     if (is_selected(zone)) {
       std::ranges::transform(zone.terminals, std::inserter(substations, substations.end()), &ZoneTerminal::substation);
+      if (zone.dead_station) {
+        std::ranges::transform(zone.breakers, std::inserter(substations, substations.end()), &ZoneTerminal::substation);
+      }
     }
   }
   return substations;

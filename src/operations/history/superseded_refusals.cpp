@@ -21,7 +21,7 @@ void erase_superseded_refusals(FaultHistory& window, const AreaCoverage& coverag
 }
 
 bool may_lack_peer_decision(const FaultHistory& fault, const AreaCoverage& coverage) {
-  const std::vector<RefusalEntry> refusals = fault.get_entries<RefusalEntry>();
+  const std::vector<RefusalEntry> refusals = fault.get_own_refusals();
   const ZoneConfig* zone = fault.catalog->find_zone(fault.window.zone);
   const AreaConfig& area = fault.catalog->get_area();
   if (fault.decision_copy_count > 0 || refusals.empty() || zone == nullptr || !is_master(area, refusals[0].reporter)) {

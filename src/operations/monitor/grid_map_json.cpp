@@ -23,7 +23,8 @@ nlohmann::ordered_json make_grid_map_json(const Plan& plan) {
     Json element = {{"zone_id", to_underlying(plan.permanent_ids.get_id(zone.id))},
                     {"name", zone.name},
                     {"substations", Json::array()}};
-    for (const NodeId substation : get_substations(zone.terminals)) {
+    for (const NodeId substation :
+         zone.dead_station ? SubstationSet{zone.dead_station->substation} : get_substations(zone.terminals)) {
       element["substations"].push_back(get_node(plan, substation).substation);
     }
     if (!element["substations"].empty()) {

@@ -147,7 +147,7 @@ std::string format_explanation(const OrderedJson& explanation) {
     }
   }
   text += format_section("Frames", explanation["frames"]) + format_section("Differential", explanation["rule"]);
-  if (!explanation["config_hash"].is_null() && explanation["rule"].empty()) {
+  if (!explanation["config_hash"].is_null() && explanation["rule"].empty() && !explanation.contains("dead_station")) {
     text += "\nThe zone's settings have changed since the decision, so its thresholds are unknown.\n";
   }
   return text + format_section("Timeline from the start of the window", explanation["timeline"]) +

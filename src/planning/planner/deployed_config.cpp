@@ -52,6 +52,9 @@ void sort_zones(std::vector<ZoneConfig>& zones) {
     if (zone.busbar_breakers) {
       std::ranges::sort(*zone.busbar_breakers);
     }
+    if (zone.dead_station) {
+      std::ranges::sort(zone.dead_station->far_terminals, {}, &FarTerminal::terminal);
+    }
     if (zone.terminal_names) {
       std::ranges::sort(*zone.terminal_names, {}, &TerminalName::terminal);
     }

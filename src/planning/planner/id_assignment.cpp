@@ -67,6 +67,9 @@ struct IdAllocators {
   explicit IdAllocators(const IdRegistry& registry) {
     for (const SubstationIdentity& substation : registry.substations) {
       nodes.reserve_id(substation.id);
+      if (substation.dead_station_zone) {
+        zones.reserve_id(*substation.dead_station_zone);
+      }
     }
     for (const AreaIdentity& area : registry.areas) {
       areas.reserve_id(area.id);
@@ -326,6 +329,25 @@ void assign_permanent_ids(Plan& plan, const std::vector<std::optional<AreaId>>& 
   IdAssignment assignment(plan);
   assignment.assign_nodes(area_ids);
   assignment.assign_zones();
+  assign_dead_station_ids(plan);
+}
+
+void assign_dead_station_ids(Plan& plan) {
+  PermanentIds& ids = plan.permanent_ids;
+  ids.zones.resize(plan.zones.size());
+  ids.plant_tags.resize(plan.zones.size());
+  if (!plan.dead_station_delay) {
+    return;
+  }
+  IdAllocators allocators(plan.registry);
+  for (const ZoneConfig& zone : plan.zones) {
+    if (zone.dead_station) {
+      const NodeId station = ids.get_id(zone.dead_station->substation);
+      std::optional<ZoneId>& id =
+          std::ranges::find(plan.registry.substations, station, &SubstationIdentity::id)->dead_station_zone;
+      id = ids.zones[to_underlying(zone.id)] = id ? *id : allocators.zones.issue_id();
+    }
+  }
 }
 
 void reset_permanent_ids(Plan& plan) {

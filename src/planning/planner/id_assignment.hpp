@@ -21,4 +21,7 @@ void reset_permanent_ids(Plan& plan);
 /// Returns a plan_id for a new plan. It depends only on which element has which id, and on each zone's area.
 std::string compute_plan_id(const Plan& plan);
 
+/// Completes Plan::permanent_ids after dead-station zones were added or removed.
+void assign_dead_station_ids(Plan& plan);
+
 }  // namespace wabp

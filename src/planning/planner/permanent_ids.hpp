@@ -20,8 +20,10 @@ struct SubstationIdentity {
   std::string name;
   NodeId id{};
   std::string node_name;
+  /// Assigned when the substation first has a dead-station stage.
+  std::optional<ZoneId> dead_station_zone;
 };
-BOOST_DESCRIBE_STRUCT(SubstationIdentity, (), (name, id, node_name))
+BOOST_DESCRIBE_STRUCT(SubstationIdentity, (), (name, id, node_name, dead_station_zone))
 
 struct AreaIdentity {
   AreaId id{};

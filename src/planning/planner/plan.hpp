@@ -76,13 +76,19 @@ struct Plan {
   /// The trip delay of each line, transformer and bus zone without one of its own; nullopt if the user never gave one.
   /// Change it with set_default_trip_delay.
   std::optional<Duration> default_trip_delay;
+  /// Enables the dead-station stage, which clears the faults of a station without DC supply about 100 ms sooner than
+  /// remote distance relays. It is off by default, because a station that is only cut off looks the same until its own
+  /// relays have acted. Set it above their slowest clearing time, with set_dead_station_delay; see
+  /// journal/dead-station-stage.md.
+  std::optional<Duration> dead_station_delay;
   /// The substations, then the primary and the standby of each area.
   std::vector<PlanNode> nodes;
   std::vector<AreaConfig> areas;
   /// The ends of each branch that have their own breakers, the feeders, then the listed breakers. An opposite terminal
   /// follows its breaker's first.
   std::vector<PlanTerminal> terminals;
-  /// One for each branch, then one for each bus, then a breaker-failure zone for each terminal.
+  /// One for each branch, then one for each bus, then a breaker-failure zone for each terminal, then any dead-station
+  /// zones.
   std::vector<ZoneConfig> zones;
   /// For each bus, the zone that contains it. The bus's own zone is empty unless it is that one.
   std::vector<ZoneId> bus_zones;

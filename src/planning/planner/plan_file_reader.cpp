@@ -6,6 +6,7 @@
 #include "planning/grid/grid_draft.hpp"
 #include "planning/grid/input_file.hpp"
 #include "planning/grid/name_folding.hpp"
+#include "planning/planner/dead_station_zones.hpp"
 #include "planning/planner/described_json.hpp"
 #include "planning/planner/id_assignment.hpp"
 #include "planning/planner/plan_assembly.hpp"
@@ -177,10 +178,18 @@ void read_settings(const JsonReader& root, Plan& plan) {
   }
   if (root.has_member("protection")) {
     const JsonReader protection = root.get_member("protection");
-    protection.check_keys({"trip_delay_ms"});
-    const auto trip_delay = protection.get_member("trip_delay_ms").decode_value<Duration>();
-    validate_settings(ZoneSettings{.trip_delay = trip_delay}, protection.get_location());
-    set_default_trip_delay(plan, trip_delay);
+    protection.check_keys({"trip_delay_ms", "dead_station_delay_ms"});
+    if (protection.has_member("trip_delay_ms")) {
+      const auto trip_delay = protection.get_member("trip_delay_ms").decode_value<Duration>();
+      validate_settings(ZoneSettings{.trip_delay = trip_delay}, protection.get_location());
+      set_default_trip_delay(plan, trip_delay);
+    }
+    if (protection.has_member("dead_station_delay_ms")) {
+      const JsonReader json = protection.get_member("dead_station_delay_ms");
+      const auto delay = json.decode_value<Duration>();
+      json.check_value(is_valid_dead_station_delay(delay), describe_dead_station_delays());
+      set_dead_station_delay(plan, delay);
+    }
   }
   for (const JsonReader& entry : root.get_member("zone_overrides").get_elements()) {
     entry.check_value(entry.get_size() == (entry.has_member("alternate_settings") ? 3 : 2),

@@ -94,6 +94,9 @@ OrderedJson encode_plan(const Plan& plan) {
   if (plan.default_trip_delay) {
     document["protection"] = {{"trip_delay_ms", encode_json(*plan.default_trip_delay)}};
   }
+  if (plan.dead_station_delay) {
+    document["protection"]["dead_station_delay_ms"] = encode_json(*plan.dead_station_delay);
+  }
   return document;
 }
 

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <algorithm>
 
+#include "planning/planner/dead_station_zones.hpp"
 #include "planning/planner/master_siting.hpp"
 #include "planning/planner/partition/baseline_partitions.hpp"
 #include "planning/planner/partition/tie_refinement.hpp"
@@ -61,6 +62,7 @@ PlanAttempt attempt_plan(const GridInput& input, const PartitionProblem& problem
   plan.constraints = options.constraints;
   plan.delay_range = options.delay_range;
   set_default_trip_delay(plan, options.default_trip_delay);
+  set_dead_station_delay(plan, options.dead_station_delay);
   options.report_progress("selecting master hosts and witnesses");
   const CutAnalysis cuts(plan.communication);
   const SitingResult siting =

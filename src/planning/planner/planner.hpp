@@ -17,6 +17,8 @@ struct PlannerOptions {
   std::optional<DelayRange> delay_range;
   /// See Plan::default_trip_delay. A revision without it keeps the existing plan's.
   std::optional<Duration> default_trip_delay;
+  /// The same for Plan::dead_station_delay; 0 disables the stage.
+  std::optional<Duration> dead_station_delay;
   PartitionMethod method = PartitionMethod::optimized;
   /// Scales the number of search steps.
   double search_effort = 1;

@@ -29,6 +29,9 @@ std::vector<ZoneGroup> get_zone_groups(const Plan& plan, const ZoneConfig& zone)
 }  // namespace
 
 ZoneSettings get_default_settings(const Plan& plan, ZoneKind kind) {
+  if (kind == ZoneKind::dead_station) {
+    return kDefaultDeadStationSettings;
+  }
   ZoneSettings settings = kind == ZoneKind::line          ? kDefaultLineSettings
                           : kind == ZoneKind::transformer ? kDefaultTransformerSettings
                                                           : kDefaultBusSettings;
@@ -47,7 +50,7 @@ void set_default_trip_delay(Plan& plan, std::optional<Duration> trip_delay) {
     return;
   }
   for (ZoneConfig& zone : plan.zones) {
-    if (zone.kind != ZoneKind::breaker_failure &&
+    if (zone.kind != ZoneKind::breaker_failure && zone.kind != ZoneKind::dead_station &&
         zone.settings.trip_delay == get_default_settings(plan, zone.kind).trip_delay) {
       if (zone.alternate_settings && zone.alternate_settings->trip_delay == zone.settings.trip_delay) {
         zone.alternate_settings->trip_delay = *trip_delay;

@@ -101,6 +101,12 @@ SubstationConfig apply_phase_rotation(const SubstationDaemonConfig& config) {
     for (TerminalConfig& terminal : substation.terminals) {
       terminal.phase_shift_degrees -= 2 * 30.0 * terminal.clock_number.value_or(0);
     }
+    for (ZoneConfig& zone : substation.zones) {
+      for (FarTerminal& far :
+           zone.dead_station ? std::span(zone.dead_station->far_terminals) : std::span<FarTerminal>()) {
+        far.clock_number = -far.clock_number;
+      }
+    }
   }
   return substation;
 }

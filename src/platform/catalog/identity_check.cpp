@@ -11,6 +11,9 @@ bool is_revision(const ZoneConfig& stored, const ZoneConfig& current) {
   if (stored.kind != current.kind) {
     return false;
   }
+  if (stored.dead_station && current.dead_station) {
+    return stored.dead_station->substation == current.dead_station->substation;
+  }
   if (stored.kind == ZoneKind::bus) {
     return get_substations(stored.terminals) == get_substations(current.terminals);
   }

@@ -112,6 +112,34 @@ void validate_ends(const ZoneConfig& zone, const TomlLocation& location) {
   validate_partition("breakers", &ZoneEnd::breakers, zone.breakers);
 }
 
+/// Also calls `validate_terminal(terminal, location)` for each far terminal.
+template <class TerminalValidator>
+void validate_dead_station(const ZoneConfig& zone, const TomlLocation& location, TerminalValidator validate_terminal) {
+  const DeadStationConfig& station = *zone.dead_station;
+  location["delay_ms"].check_condition(station.delay >= kMinDeadStationDelay && station.delay <= kMaxDeadStationDelay,
+                                       "expected {} to {}", to_milliseconds(kMinDeadStationDelay),
+                                       to_milliseconds(kMaxDeadStationDelay));
+  location["load_milli_pu"].check_condition(station.load_milli_pu >= 0, "must not be negative");
+  location["far_terminals"].check_condition(station.far_terminals.size() <= kMaxZoneTerminals,
+                                            "expected at most {} elements", kMaxZoneTerminals);
+  std::set<TerminalId> ids;
+  std::map<NodeId, std::size_t> terminal_counts;
+  location["far_terminals"].for_each_element(station.far_terminals, [&](const FarTerminal& far,
+                                                                        const TomlLocation& element) {
+    element["terminal"].check_condition(ids.insert(far.terminal).second, "listed twice");
+    element["substation"].check_condition(
+        far.substation != station.substation &&
+            std::ranges::count(zone.breakers, far.substation, &ZoneTerminal::substation) > 0,
+        "expected a substation with one of the zone's breakers, other than the dead station");
+    element["substation"].check_condition(++terminal_counts[far.substation] <= kMaxFarTerminalsPerSubstation,
+                                          "a substation has at most {} far terminals", kMaxFarTerminalsPerSubstation);
+    element["clock_number"].check_condition(far.clock_number >= 0 && far.clock_number < 12, "must be from 0 to 11");
+    validate_terminal(ZoneTerminal{far.terminal, far.substation}, element);
+  });
+  location["far_terminals"].check_condition(terminal_counts.size() == get_substations(zone.breakers).size(),
+                                            "expected a terminal in each substation with one of the zone's breakers");
+}
+
 /// Also calls `validate_terminal(terminal, location)` for each terminal and breaker.
 template <class TerminalValidator>
 void validate_zone(const ZoneConfig& zone, const TomlLocation& location, TerminalValidator validate_terminal) {
@@ -123,15 +151,26 @@ void validate_zone(const ZoneConfig& zone, const TomlLocation& location, Termina
     list.for_each_element(terminals, [&](const ZoneTerminal& terminal, const TomlLocation& element) {
       element["terminal"].check_condition(ids.insert(terminal.terminal).second, "listed twice");
       substations.insert(terminal.substation);
-      element["substation"].check_condition(substations.size() <= kMaxZoneSubstations,
-                                            "a zone spans at most {} substations", kMaxZoneSubstations);
+      const std::size_t max_count = zone.dead_station ? kMaxTargetSubstations : kMaxZoneSubstations;
+      element["substation"].check_condition(substations.size() <= max_count, "a zone spans at most {} substations",
+                                            max_count);
       validate_terminal(terminal, element);
     });
   };
   const std::size_t max_end_count =
       zone.kind == ZoneKind::breaker_failure ? 1 : (zone.ends ? kMaxBranchTerminals : kMaxZoneSubstations);
-  validate_list(zone.terminals, location["terminals"], zone.kind == ZoneKind::bus ? kMaxZoneTerminals : max_end_count);
+  location["dead_station"].check_condition(zone.dead_station.has_value() == (zone.kind == ZoneKind::dead_station),
+                                           "expected exactly in a zone of the kind dead_station");
+  if (!zone.dead_station) {
+    validate_list(zone.terminals, location["terminals"],
+                  zone.kind == ZoneKind::bus ? kMaxZoneTerminals : max_end_count);
+  }
   validate_list(zone.breakers, location["breakers"], kMaxZoneBreakers);
+  if (zone.dead_station) {
+    location["terminals"].check_condition(zone.terminals.empty() && !zone.busbar_breakers,
+                                          "a dead_station zone has neither terminals nor busbar_breakers");
+    validate_dead_station(zone, location["dead_station"], validate_terminal);
+  }
   validate_ends(zone, location);
   const std::size_t max_remote_count = zone.ends ? kMaxRemoteTerminals : kMaxZoneSubstations - 1;
   // A command carries one record of each terminal outside its target's substation.
@@ -357,6 +396,11 @@ void validate_config(const MasterDaemonConfig& config, const toml::table& docume
           nodes.contains(terminal.substation) && !is_master(master.area, terminal.substation),
           "not an element of master.area.substations or master.area.tie_substations");
     });
+    if (const std::optional<DeadStationConfig>& station = zone.dead_station) {
+      zone_location["dead_station"]["substation"].check_condition(
+          nodes.contains(station->substation) && !is_master(master.area, station->substation),
+          "not an element of master.area.substations or master.area.tie_substations");
+    }
   });
   nodes.erase(master.id);
   validate_runtime(config.runtime, nodes, TomlLocation(document)["runtime"]);
@@ -390,6 +434,10 @@ void validate_config(const SubstationDaemonConfig& config, const toml::table& do
           "substation.terminals must list exactly the terminals of substation {}", to_underlying(substation.id));
     });
     validate_local_members(zone, substation, zone_location);
+    zone_location["breakers"].check_condition(
+        !zone.dead_station || std::ranges::count(zone.breakers, substation.id, &ZoneTerminal::substation) > 0,
+        "expected a breaker of substation {}; only the far ends list a dead_station zone",
+        to_underlying(substation.id));
   });
   validate_runtime(config.runtime, masters, TomlLocation(document)["runtime"]);
   if (config.admin) {

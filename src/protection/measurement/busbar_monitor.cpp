@@ -103,9 +103,11 @@ void BusbarMonitor::add_zones(const SubstationConfig& config) {
     return std::ranges::find(bays_, breaker, &Bay::breaker) - bays_.begin();
   };
   for (const ZoneConfig& zone : config.zones) {
+    if (!zone.busbar_breakers) {
+      continue;
+    }
     const std::size_t index = find_terminal_index(config, zone.terminals.front().terminal);
-    if (!zone.busbar_breakers || index == config.terminals.size() ||
-        find_bay(config.terminals[index].get_breaker()) == bays_.size()) {
+    if (index == config.terminals.size() || find_bay(config.terminals[index].get_breaker()) == bays_.size()) {
       continue;
     }
     std::vector<std::size_t> listed_bays;

@@ -38,6 +38,16 @@ ConfigHash compute_hash(const ZoneConfig& zone, const ZoneSettings& settings, st
       update_digest(digest, static_cast<std::uint32_t>(ids->size()));
     }
   }
+  if (zone.dead_station) {
+    update_digest(digest, zone.dead_station->substation, zone.dead_station->delay, zone.dead_station->load_milli_pu);
+    // A clock number depends on its substation's phase rotation.
+    std::set<TerminalId> far_terminals;
+    std::ranges::transform(zone.dead_station->far_terminals, std::inserter(far_terminals, far_terminals.end()),
+                           &FarTerminal::terminal);
+    for (const TerminalId id : far_terminals) {
+      update_digest(digest, id);
+    }
+  }
   return Decoder(digest).read_value<ConfigHash>();
 }
 

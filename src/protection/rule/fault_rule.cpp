@@ -269,6 +269,8 @@ RuleResult evaluate_zone(ZoneId zone, ZoneKind kind, const ZoneSettings& setting
       return evaluation.evaluate_bus();
     case ZoneKind::breaker_failure:
       return evaluation.evaluate_breaker_failure();
+    case ZoneKind::dead_station:
+      return {};
     default:
       return evaluation.evaluate_branch();
   }

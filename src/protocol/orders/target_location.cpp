@@ -33,10 +33,14 @@ std::optional<TargetLocation> find_target_location(const OperatorOrder& order, c
     return find_breaker_location(TerminalId{order.target}, zones);
   }
   const auto zone = std::ranges::find(zones, ZoneId{order.target}, &ZoneConfig::id);
-  if (order.scope != OrderScope::zone || zone == zones.end() || zone->terminals.empty()) {
+  if (order.scope != OrderScope::zone || zone == zones.end() || (zone->terminals.empty() && !zone->dead_station)) {
     return std::nullopt;
   }
   TargetLocation location{.zone_kind = to_underlying(zone->kind), .plant_tag = zone->plant_tag.value_or(0)};
+  if (zone->dead_station) {
+    location.substation = zone->dead_station->substation;
+    return location;
+  }
   if (is_branch_kind(zone->kind)) {
     location.branch_substations = get_substations(zone->terminals);
     return location;

@@ -46,6 +46,31 @@ void judge_run(const SimulationResult& result, FailureClass failure_class, Campa
   }
 }
 
+void count_dead_stations(const RunRecord& record, Duration delay, CampaignRun& run) {
+  constexpr Duration kMaxClearingTime = 100ms;
+  for (std::size_t index = 0; index < run.report.faults.size(); ++index) {
+    const std::vector<StageReport>& stages = run.report.faults[index].later_stages;
+    const auto stage = std::ranges::find(stages, DemandKind::dead_station, &StageReport::kind);
+    if (stage == stages.end()) {
+      continue;
+    }
+    const FaultPeriod& period = record.grid.faults[index].periods.front();
+    const bool is_on_time = stage->outcome == FaultOutcome::on_time;
+    ++run.dead_stations.fault_count;
+    run.dead_stations.on_time_count += is_on_time ? 1 : 0;
+    const Timestamp limit = period.from + delay + kMaxClearingTime;
+    const auto has_opened = [&](TerminalId breaker) {
+      return std::ranges::any_of(record.grid.breaker_operations, [&](const BreakerOperation& operation) {
+        return operation.breaker == breaker && operation.tripped_at > period.from &&
+               operation.opened_at.value_or(kNever) <= limit;
+      });
+    };
+    const bool is_isolated = is_on_time && std::ranges::all_of(run.report.faults[index].tripped_breakers, has_opened);
+    run.dead_stations.isolated_count += is_isolated ? 1 : 0;
+    run.dead_stations.cleared_count += is_on_time && period.until.value_or(kNever) <= limit ? 1 : 0;
+  }
+}
+
 void judge_recovery(const SimulationResult& result, CampaignRun& run) {
   const auto probe_count = std::ranges::count(result.record.grid.faults, kProbeFaultName, &InjectedFault::name);
   const auto area_count = std::ssize(result.record.description->topology.areas);
@@ -88,6 +113,7 @@ CampaignRun execute_campaign_run(const CampaignOptions& options, std::uint64_t s
     const SimulationResult result = simulate_scenario(scenario, make_plan_exclusively(scenario), simulation);
     run.report = check_run(result.record, options.check);
     judge_run(result, failure_class, run);
+    count_dead_stations(result.record, scenario.dead_station_delay.value_or(0ms), run);
     if (failure_class == FailureClass::mixed || failure_class == FailureClass::two_networks) {
       judge_recovery(result, run);
     }

@@ -30,6 +30,17 @@ struct CampaignOptions {
   bool has_event_minimum() const { return min_fault_count > 0 || min_handover_count > 0 || min_order_count > 0; }
 };
 
+/// Of the faults that list the dead-station stage.
+struct DeadStationCounts {
+  std::size_t fault_count = 0;
+  std::size_t on_time_count = 0;
+  /// The stage was on time, and its breakers opened within 100 ms after the delay.
+  std::size_t isolated_count = 0;
+  /// The fault ended then too, because no generator in the station feeds it.
+  std::size_t cleared_count = 0;
+};
+BOOST_DESCRIBE_STRUCT(DeadStationCounts, (), (fault_count, on_time_count, isolated_count, cleared_count))
+
 struct CampaignRun {
   std::uint64_t seed = 0;
   /// Reproduces the run.
@@ -41,6 +52,7 @@ struct CampaignRun {
   /// scenario each event that was not placed.
   std::vector<std::string> misses;
   ZoneMoveCounts zone_moves;
+  DeadStationCounts dead_stations;
 };
 
 struct CampaignStatistics {
@@ -69,6 +81,7 @@ struct CampaignStatistics {
   LatencySamples inception_latencies;
   std::vector<std::uint64_t> failed_seeds;
   ZoneMoveCounts zone_moves;
+  DeadStationCounts dead_stations;
 };
 
 bool is_eligible(const FaultReport& fault);

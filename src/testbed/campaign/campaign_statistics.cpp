@@ -52,6 +52,10 @@ void add_campaign_run(CampaignStatistics& statistics, const CampaignRun& run) {
   statistics.excused_refusal_count += report.excused_refusal_count;
   statistics.unexecuted_wrong_decision_count += report.unexecuted_wrong_decision_count;
   add_zone_moves(statistics.zone_moves, run.zone_moves);
+  for (const auto member : {&DeadStationCounts::fault_count, &DeadStationCounts::on_time_count,
+                            &DeadStationCounts::isolated_count, &DeadStationCounts::cleared_count}) {
+    statistics.dead_stations.*member += run.dead_stations.*member;
+  }
   if (!run.failures.empty()) {
     statistics.failed_seeds.push_back(run.seed);
   }
@@ -87,6 +91,7 @@ nlohmann::ordered_json make_campaign_json(const CampaignStatistics& statistics) 
           {"excused_refusal_count", statistics.excused_refusal_count},
           {"unexecuted_wrong_decision_count", statistics.unexecuted_wrong_decision_count},
           {"zone_moves", encode_json(statistics.zone_moves)},
+          {"dead_stations", encode_json(statistics.dead_stations)},
           {"outcomes", outcomes},
           {"refused_as_unexplained_count", statistics.refused_as_unexplained_count},
           {"on_time_percent", compute_percent(outcomes["on_time"], statistics.fault_count)},

@@ -97,6 +97,9 @@ std::string generate_scenario(FailureClass failure_class, std::uint64_t seed, co
   if (failure_class == FailureClass::stations || failure_class == FailureClass::station_failures) {
     return generate_stations_scenario(seed, area_sizes, failure_class == FailureClass::station_failures);
   }
+  if (failure_class == FailureClass::dead_station || failure_class == FailureClass::silent_station) {
+    return generate_dead_station_scenario(seed, area_sizes, failure_class == FailureClass::dead_station);
+  }
   ScenarioBuilder builder(seed);
   const bool is_storm = failure_class == FailureClass::storm;
   const int substation_count = builder.draw_area_size(area_sizes, is_storm ? std::array{60, 120} : std::array{10, 40});

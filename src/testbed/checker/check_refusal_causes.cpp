@@ -55,7 +55,7 @@ class RefusalCauseCheck {
     const Window& window = entry.refusal.window;
     const ZoneConfig& zone = analysis_.get_zone(window.zone);
     const AreaConfig& area = analysis_.get_area(zone.area);
-    const TimeSpan span{window.start - disturbance_memory_,
+    const TimeSpan span{window.start - disturbance_memory_ - get_dead_station_delay(zone.id),
                         window.start + area.timing.window_length + zone.settings.trip_delay};
     if (has_instrument_failure(zone, span)) {
       return;
@@ -76,6 +76,13 @@ class RefusalCauseCheck {
   }
 
  private:
+  /// Returns 0 for a zone of another kind.
+  Duration get_dead_station_delay(ZoneId zone) const {
+    const std::vector<DeadStationZone>& stations = analysis_.description.topology.dead_stations;
+    const auto station = std::ranges::find(stations, zone, &DeadStationZone::zone);
+    return station == stations.end() ? Duration{} : station->delay;
+  }
+
   /// Returns whether a master refused `window`, or decided it without learning that every target accepted.
   bool is_only_reported_by_master(const Window& window, const WindowHistory& history) const {
     const AreaConfig& area = analysis_.get_area(window.zone);
@@ -133,9 +140,9 @@ class RefusalCauseCheck {
              !has_sound_clock(analysis_, substation, analysis_.get_area(zone.area),
                               span.widen_by(shift + kRecoveryTime, shift));
     };
-    return std::ranges::any_of(zone.terminals, [&](const ZoneTerminal& member) {
-      return std::ranges::any_of(neighbors_.at(member.substation), has_failed);
-    });
+    return std::ranges::any_of(
+        zone.kind == ZoneKind::dead_station ? zone.breakers : zone.terminals,
+        [&](const ZoneTerminal& member) { return std::ranges::any_of(neighbors_.at(member.substation), has_failed); });
   }
 
   /// Returns whether nothing kept the masters from telling `substation` that its pickup needs no report.

@@ -49,7 +49,7 @@ Report check_run(const RunRecord& record, const CheckOptions& options) {
   Report report{.is_strict = options.is_strict, .invalid_reasons = record.invalid_reasons};
   for (const auto check : {check_executions, check_conflicts, check_durability, check_deadlines, check_outcomes,
                            check_coverage, check_refusal_causes, check_authority, check_availability, check_epochs,
-                           check_selectivity, check_breaker_sets, check_orders, check_identity}) {
+                           check_selectivity, check_breaker_sets, check_dead_stations, check_orders, check_identity}) {
     check(analysis, report);
   }
   assign_miss_stages(analysis, report);

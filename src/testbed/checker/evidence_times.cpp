@@ -54,7 +54,8 @@ std::optional<Timestamp> find_evidence_delivery(const RunAnalysis& analysis, con
     time = std::max(
         time, analysis.frames.find_delivery(window.first.zone, substation, master, tick, earliest).value_or(kNever));
   }
-  return time == kNever ? std::nullopt : std::optional(time);
+  // The record has no delivery times of a dead-station stage's reports.
+  return time == kNever || time == Timestamp{} ? std::nullopt : std::optional(time);
 }
 
 std::optional<Timestamp> find_first_evidence_time(const RunAnalysis& analysis, const IndexedWindow& window) {

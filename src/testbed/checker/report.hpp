@@ -28,14 +28,14 @@ enum class FaultOutcome : std::uint8_t {
 };
 BOOST_DESCRIBE_ENUM(FaultOutcome, on_time, late, refused, undetectable, unreported, cleared_by_main, unobserved)
 
-enum class DemandKind : std::uint8_t { fault, reclose, breaker_failure };
-BOOST_DESCRIBE_ENUM(DemandKind, fault, reclose, breaker_failure)
+enum class DemandKind : std::uint8_t { fault, reclose, breaker_failure, dead_station };
+BOOST_DESCRIBE_ENUM(DemandKind, fault, reclose, breaker_failure, dead_station)
 
 /// Where a missed fault lost its time; see docs/reports.md.
 enum class MissStage : std::uint8_t { frames, master, authority, network, substation, testbed };
 BOOST_DESCRIBE_ENUM(MissStage, frames, master, authority, network, substation, testbed)
 
-/// The judgement of a reclose onto a fault, or of its breaker-failure stage.
+/// The judgement of a reclose onto a fault, or of its breaker-failure or dead-station stage.
 struct StageReport {
   DemandKind kind = DemandKind::reclose;
   FaultOutcome outcome = FaultOutcome::unreported;

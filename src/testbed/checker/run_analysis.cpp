@@ -140,7 +140,8 @@ void match_windows(RunAnalysis& analysis) {
   const DemandGroups demands_by_start = merge_overlapping_demands(analysis);
   for (const IndexedWindow& window : analysis.windows) {
     const std::optional<Tick> tick = window.second.get_first_evidence_tick();
-    if (!tick) {
+    // check_dead_stations() judges the windows of that stage.
+    if (!tick || analysis.get_zone(window.first.zone).kind == ZoneKind::dead_station) {
       continue;
     }
     const ZoneConfig& zone = analysis.get_zone(window.first.zone);

@@ -16,6 +16,12 @@ struct DirectedLink {
   std::vector<std::array<NodeId, 2>> paths;
 };
 
+struct DeadStationZone {
+  ZoneId zone{};
+  NodeId substation{};
+  Duration delay{};
+};
+
 /// The part of a plan that a run is judged against. Each vector is indexed by its identifier.
 struct Topology {
   std::vector<AreaConfig> areas;
@@ -28,6 +34,8 @@ struct Topology {
   NodeBreakerModel plant;
   /// See TerminalConfig::get_breaker.
   std::vector<TerminalId> terminal_breakers;
+  /// A record file has no ZoneConfig::dead_station.
+  std::vector<DeadStationZone> dead_stations;
 };
 
 }  // namespace wabp

@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "common/core/errors.hpp"
+#include "planning/planner/dead_station_zones.hpp"
 #include "planning/planner/zone_settings.hpp"
 #include "testbed/power/element_index.hpp"
 
@@ -115,6 +116,7 @@ std::size_t ScenarioEvent::count_occurrences_until(Duration end) const {
 Plan make_plan(const Scenario& scenario) {
   Plan plan = make_scenario_plan(scenario.grid, scenario.seed, scenario.delay_range);
   set_default_trip_delay(plan, scenario.default_trip_delay);
+  set_dead_station_delay(plan, scenario.dead_station_delay);
   for (AreaConfig& area : plan.areas) {
     area.timing = scenario.timing.value_or(area.timing);
     area.authority = scenario.authority.value_or(area.authority);

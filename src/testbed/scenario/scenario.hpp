@@ -135,6 +135,8 @@ struct Scenario {
   std::optional<AuthoritySettings> authority;
   /// Replaces Plan::default_trip_delay.
   std::optional<Duration> default_trip_delay;
+  /// Replaces Plan::dead_station_delay.
+  std::optional<Duration> dead_station_delay;
   std::vector<ScenarioEvent> events;
   /// Only the deterministic simulator runs it.
   std::optional<GridChangeSpecification> grid_change;

@@ -1,4 +1,5 @@
 #include "planning/grid/grid_draft.hpp"
+#include "planning/planner/dead_station_zones.hpp"
 #include "testbed/scenario/bounded_keys.hpp"
 #include "testbed/scenario/event_reader.hpp"
 
@@ -82,6 +83,11 @@ void read_network(const toml::table& table, Scenario& scenario) {
 void read_protection(const toml::table& table, Scenario& scenario) {
   TomlTableReader reader(table);
   read_bounded(reader, "trip_delay_ms", scenario.default_trip_delay, {0, to_milliseconds(kMaxTripDelay)});
+  if (read_bounded(reader, "dead_station_delay_ms", scenario.dead_station_delay,
+                   {0, to_milliseconds(kMaxDeadStationDelay)}) &&
+      !is_valid_dead_station_delay(*scenario.dead_station_delay)) {
+    reader.throw_error("dead_station_delay_ms", "expected " + describe_dead_station_delays());
+  }
   reader.reject_unknown_keys();
 }
 

@@ -51,6 +51,11 @@ Topology make_topology(const Plan& plan) {
   for (auto& [key, link] : collect_master_links(plan)) {
     topology.links.push_back(std::move(link));
   }
+  for (const ZoneConfig& zone : plan.zones) {
+    if (zone.dead_station) {
+      topology.dead_stations.push_back({zone.id, zone.dead_station->substation, zone.dead_station->delay});
+    }
+  }
   return topology;
 }
 

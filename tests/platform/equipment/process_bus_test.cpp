@@ -159,6 +159,36 @@ TEST_F(ProcessBusTest, BackupDutyUsesTripInputsAndLockouts) {
   EXPECT_THAT(faults.at(1).at("locked_out_breakers"), testing::Not(testing::IsEmpty()));
 }
 
+TEST_F(ProcessBusTest, FaultOfADeadStationIsClearedAtItsFarEndsAndHasOneRow) {
+  const auto scenario = write_scenario(
+      1000,
+      R"({at_ms = 0, action = "dc_loss", target = "Fenwick"},
+         {at_ms = 300, action = "fault", element_name = "FEN230", type = "ag"})",
+      "case = '" + get_station_example_path("ring").string() + "'\n[protection]\ndead_station_delay_ms = 250");
+  run_program({"wabp", "run", scenario, "--output", get_path("run"), "--process-bus"});
+  const auto fault = nlohmann::json::parse(directory.read_file("run/report.json")).at("faults").at(0);
+  EXPECT_THAT(fault.at("tripped_breakers").get<std::vector<std::string>>(),
+              testing::UnorderedElementsAre("DAL-FEN at DAL230B", "EAS-FEN at EAS230"));
+  EXPECT_EQ(fault.at("later_stages").at(0).at("kind"), "dead_station");
+  const auto query_history = [&](std::vector<std::string> arguments) {
+    std::filesystem::remove(get_path("output.log"));
+    arguments.insert(arguments.end(), {get_path("run"), "--json"});
+    run_program(std::move(arguments));
+    const std::string output = read_output();
+    std::istringstream stream(output.substr(output.find('{')));
+    nlohmann::json answer;
+    stream >> answer;
+    return answer;
+  };
+  const auto rows = query_history({"wabp", "decisions"}).at("decisions");
+  ASSERT_EQ(rows.size(), 1) << rows.dump(1);
+  EXPECT_EQ(rows[0].at("zone"), "dead station Fenwick");
+  EXPECT_EQ(rows[0].at("outcome"), "on_time");
+  EXPECT_EQ(query_history({"wabp", "decisions", "--zone", "FEN230"}).at("decisions"), rows);
+  EXPECT_THAT(query_history({"wabp", "explain", rows[0].at("id")}).at("refused_zones").get<std::vector<std::string>>(),
+              testing::IsSupersetOf({"FEN230", "DAL-FEN", "EAS-FEN"}));
+}
+
 TEST_F(ProcessBusTest, FaultIsClearedOnSeveralHostsAndTheirInterfacesAreRemoved) {
   if (::geteuid() != 0) {
     GTEST_SKIP() << "--process-bus with --hosts needs root";

@@ -44,7 +44,7 @@ void for_each_summary(MergedHistory& history, const DecisionsOptions& options, c
   std::size_t remaining_count = options.limit.value_or(options.format == "table" ? kDefaultTableLimit : SIZE_MAX);
   for (std::optional<FaultHistory> fault; remaining_count > 0 && (fault = history.read_fault());) {
     const OrderedJson summary = summarize_fault(*fault);
-    if (is_zone_selected(options, fault->window.zone) &&
+    if (fault->concerns_zone([&](ZoneId zone) { return is_zone_selected(options, zone); }) &&
         (options.outcome.empty() || summary["outcome"] == options.outcome)) {
       visitor(summary);
       --remaining_count;

@@ -7,6 +7,7 @@
 #include "operations/monitor/point_list_export.hpp"
 #include "planning/grid/grid_generator.hpp"
 #include "planning/grid/grid_import.hpp"
+#include "planning/planner/dead_station_zones.hpp"
 #include "planning/planner/id_assignment.hpp"
 #include "planning/planner/output/area_operators.hpp"
 #include "planning/planner/output/change_report.hpp"
@@ -126,6 +127,7 @@ ExitStatus verify_plan(const PlanArguments& arguments) {
     const std::filesystem::path path = arguments.verified_path;
     Plan plan = read_plan_file(path);
     set_default_trip_delay(plan, arguments.planner.default_trip_delay);
+    set_dead_station_delay(plan, arguments.planner.dead_station_delay);
     PlanAssessment assessment = assess_plan(plan);
     if (arguments.output_directory.empty() && std::filesystem::is_directory(path)) {
       verify_node_files(plan, path, assessment);
@@ -181,6 +183,9 @@ ExitStatus plan_grid(const CLI::App& parser, PlanArguments& arguments) {
     keep_constraints(parser, previous->constraints, options.constraints);
     if (!options.default_trip_delay) {
       options.default_trip_delay = previous->default_trip_delay;
+    }
+    if (!options.dead_station_delay) {
+      options.dead_station_delay = previous->dead_station_delay;
     }
     arguments.import.default_frequency_hz = previous->grid.frequency_hz;
     for (const Source& source : previous->grid.sources) {
@@ -290,6 +295,20 @@ CLI::Option* add_trip_delay_option(CLI::App& parser, PlannerOptions& options) {
       "--trip-delay-ms", set_delay, "Trip delay of each zone without an override (default: the existing plan's, or 0)");
 }
 
+CLI::Option* add_dead_station_option(CLI::App& parser, PlannerOptions& options) {
+  const auto set_delay = [&options](double delay_ms) {
+    if (!(std::abs(delay_ms) <= to_milliseconds(kMaxDeadStationDelay)) ||
+        !is_valid_dead_station_delay(from_milliseconds(delay_ms))) {
+      throw CLI::ValidationError("--dead-station-delay-ms",
+                                 fmt::format("{} is invalid; expected {}", delay_ms, describe_dead_station_delays()));
+    }
+    options.dead_station_delay = from_milliseconds(delay_ms);
+  };
+  return parser.add_option_function<double>(
+      "--dead-station-delay-ms", set_delay,
+      "Delay of the dead-station stage (default: the existing plan's, or 0: off)");
+}
+
 CommandHandler configure_plan_parser(CLI::App& parser) {
   const auto arguments = std::make_shared<PlanArguments>();
   auto* grid =
@@ -326,6 +345,7 @@ CommandHandler configure_plan_parser(CLI::App& parser) {
   auto* output = parser.add_option("--output", arguments->output_directory,
                                    "Directory for plan.json, report.html and nodes/; a plan in it is revised");
   add_trip_delay_option(parser, arguments->planner)->needs(output);
+  add_dead_station_option(parser, arguments->planner)->needs(output);
   parser.add_flag("--dry-run", arguments->is_dry_run, "Print the changes, and write nothing")->needs(output);
   parser.add_flag("--skip-block-check", arguments->skips_block_check,
                   "Do not ask the masters whether the changed plant is blocked");

@@ -57,6 +57,9 @@ void print_summary(std::string_view class_name, const CampaignStatistics& statis
              statistics.worst_area_on_time_percent);
   fmt::print("  orders: {}, of which {} were confirmed; {} faults were inhibited\n", statistics.order_count,
              statistics.confirmed_order_count, statistics.inhibited_fault_count);
+  if (statistics.dead_stations.fault_count > 0) {
+    fmt::print("  dead-station stage: {}\n", json["dead_stations"].dump());
+  }
   for (const char* key : {"latency_ms", "first_evidence_latency_ms", "inception_latency_ms"}) {
     fmt::print("  {} p50 / p99 / max: {}\n", key, format_percentiles(json[key]));
   }

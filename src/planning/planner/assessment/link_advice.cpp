@@ -5,6 +5,7 @@
 #include <set>
 
 #include "planning/grid/link_design.hpp"
+#include "planning/planner/dead_station_zones.hpp"
 #include "planning/planner/plan_assembly.hpp"
 #include "planning/planner/storm_traffic.hpp"
 
@@ -102,6 +103,7 @@ std::string get_general_advice(PlanConstraint constraint) {
 Plan replace_links(const Plan& plan, CommunicationGraph graph) {
   Plan result = assemble_plan({plan.grid, std::move(graph)}, get_area_layouts(plan), plan.registry);
   result.constraints = plan.constraints;
+  set_dead_station_delay(result, plan.dead_station_delay);
   result.zones = plan.zones;
   return result;
 }

@@ -171,6 +171,9 @@ class ChangeReport {
     if (old_zone.name != zone.name) {
       add_line(R"(renamed: {} "{}" to "{}")", kind, old_zone.name, zone.name);
     }
+    if (old_zone.dead_station != zone.dead_station) {
+      add_line(R"(changed: {} "{}": delay, load or far ends)", kind, zone.name);
+    }
     if (old_zone.terminals != zone.terminals) {
       add_line(R"(changed: {} "{}": terminals)", kind, zone.name);
     }

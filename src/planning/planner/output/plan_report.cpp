@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "operations/page/html_page.hpp"
+#include "planning/planner/dead_station_zones.hpp"
 #include "planning/planner/described_json.hpp"
 #include "planning/planner/output/threshold_summary.hpp"
 #include "planning/planner/plan_assembly.hpp"
@@ -109,11 +110,33 @@ std::string describe_trip_delays(const Plan& plan) {
                      to_milliseconds(plan.default_trip_delay.value_or(0ms)), override_count);
 }
 
+/// Returns each substation's eligibility for the dead-station stage.
+OrderedJson list_dead_stations(const Plan& plan) {
+  OrderedJson rows = OrderedJson::array();
+  for (SubstationIndex substation = 0; substation < plan.grid.substations.size(); ++substation) {
+    const std::optional<std::string> error = find_dead_station_error(plan, substation);
+    rows.push_back({{"substation", plan.grid.substations[substation].name},
+                    {"eligible", !error},
+                    {"reason", error ? OrderedJson(*error) : OrderedJson()}});
+  }
+  return rows;
+}
+
+std::string describe_dead_stations(const Plan& plan) {
+  const OrderedJson rows = list_dead_stations(plan);
+  return fmt::format(
+      "dead-station stage: {}; {} of {} substations are eligible (dead_stations in plan.json)\n",
+      plan.dead_station_delay ? fmt::format("{:g} ms", to_milliseconds(*plan.dead_station_delay)) : "off",
+      std::count_if(rows.begin(), rows.end(), [](const OrderedJson& row) { return row["eligible"] == true; }),
+      rows.size());
+}
+
 }  // namespace
 
 void write_plan_reports(const Plan& plan, const PlanAssessment& assessment, const std::filesystem::path& directory,
                         DirectoryTransaction& transaction) {
-  const OrderedJson results = encode_json(assessment);
+  OrderedJson results = encode_json(assessment);
+  results["dead_stations"] = list_dead_stations(plan);
   write_plan_file(plan, results, transaction.stage_path(directory / "plan.json"));
   const std::string data = encode_page_data(plan, results).dump(-1, ' ', false, OrderedJson::error_handler_t::replace);
   write_file_atomically(transaction.stage_path(directory / "report.html"),
@@ -124,7 +147,8 @@ std::string format_plan_summary(const Plan& plan, const PlanAssessment& assessme
   const PlanMetrics& metrics = assessment.summary;
   std::string text = format_list("note", plan.grid.assumptions) +
                      format_unknown_class_cts(plan, assessment.unknown_class_cts) +
-                     format_list("thresholds", describe_current_thresholds(plan)) + describe_trip_delays(plan) + "\n";
+                     format_list("thresholds", describe_current_thresholds(plan)) + describe_trip_delays(plan) + "\n" +
+                     describe_dead_stations(plan);
   text += fmt::format("{}: {} substations in {} {} ({} to {} each), {} tie lines, {} Hz\n", plan.grid.name,
                       metrics.substation_count, metrics.area_count, metrics.area_count == 1 ? "area" : "areas",
                       metrics.min_area_size, metrics.max_area_size, metrics.tie_line_count, plan.grid.frequency_hz);

@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "planning/planner/assessment/assessment.hpp"
+#include "planning/planner/dead_station_zones.hpp"
 #include "planning/planner/revision/derived_data.hpp"
 #include "planning/planner/revision/layout_repair.hpp"
 #include "planning/planner/revision/numbered_names.hpp"
@@ -105,6 +106,8 @@ class PlanReviser {
     plan.constraints = options_.constraints;
     plan.delay_range = previous_.delay_range;
     set_default_trip_delay(plan, previous_.default_trip_delay);
+    set_dead_station_delay(plan,
+                           options_.dead_station_delay ? options_.dead_station_delay : previous_.dead_station_delay);
     for (ZoneConfig& zone : plan.zones) {
       const auto match = previous_zones_.find(plan.permanent_ids.get_id(zone.id));
       if (match != previous_zones_.end() && has_override(previous_, *match->second)) {

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <bitset>
+#include <span>
+
+#include "common/core/measurement.hpp"
+#include "common/wire/dead_station_messages.hpp"
+
+namespace wabp {
+
+/// Keeps the recent samples of one substation's terminals in one dead-station zone.
+class DeadStationSampler {
+ public:
+  /// `config` and `station` must outlive the sampler.
+  DeadStationSampler(const SubstationConfig& config, const DeadStationConfig& station);
+
+  /// `measurement.tick` is a multiple of get_sample_interval(), and `records` are those of the whole substation.
+  void add_sample(const Measurement& measurement, std::span<const TerminalRecord> records);
+  void discard_samples();
+
+  /// Has the tick, samples and readings of the latest add_sample().
+  const DeadStationReport& get_report() const { return report_; }
+  /// Returns whether the current has changed about one delay before the latest sample.
+  bool is_report_due() const { return (changes_ & due_changes_).any(); }
+  bool has_recent_change() const { return changes_.any(); }
+  bool has_single_core() const { return has_single_core_; }
+
+ private:
+  struct Terminal {
+    const TerminalConfig* config = nullptr;
+    /// In SubstationConfig::terminals and ::buses.
+    std::size_t index = 0;
+    std::size_t bus_index = 0;
+    /// The indexes of all terminals at its end of the line.
+    std::vector<std::size_t> end_indexes;
+    Phasor rotation;
+  };
+  /// For each core, the positive and the negative sequence.
+  using SequenceCurrents = std::array<Phasor, 4>;
+  /// Bit `age`: the sample that is `age` intervals old.
+  using SampleSet = std::bitset<kDeadStationSampleCount>;
+
+  static bool has_undervoltage(const Terminal& terminal, const ThreePhase& voltage,
+                               std::span<const TerminalRecord> records);
+  void append_sample(Tick tick, const DeadStationSample& sample, const SequenceCurrents& currents);
+
+  std::chrono::milliseconds interval_;
+  std::vector<Terminal> terminals_;
+  DeadStationReport report_;
+  /// Those of the latest samples, oldest first.
+  std::array<SequenceCurrents, 3> recent_currents_{};
+  SampleSet changes_;
+  SampleSet due_changes_;
+  bool has_single_core_ = false;
+};
+
+}  // namespace wabp
