@@ -51,11 +51,13 @@ struct FarTerminalReading {
   PhaseCurrents currents;
 };
 
-/// From a far end to both masters and to the zone's other far ends, one delay after a disturbance.
+/// From a far end to both masters and to the zone's other far ends, one delay after a disturbance. A master
+/// forwards those that trip the zone to its peer.
 struct DeadStationReport {
   static constexpr std::uint8_t kTypeCode = 29;
   ZoneId zone{};
-  /// The sender's compute_dead_station_hash().
+  NodeId far_end{};
+  /// The far end's compute_dead_station_hash().
   ConfigHash config_hash{};
   Tick tick;
   /// The sender reports only because another far end does.

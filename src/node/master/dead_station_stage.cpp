@@ -46,14 +46,14 @@ bool DeadStationStage::is_station_heard(const Zone& zone, Timestamp now) const {
 
 bool DeadStationStage::on_report(const Envelope& envelope, const DeadStationReport& report, Timestamp now) {
   Zone* zone = find_zone(report.zone);
-  if (zone == nullptr) {
+  if (zone == nullptr || (envelope.sender != report.far_end && envelope.sender != peer_)) {
     return false;
   }
   if (links_.is_heard(zone->store.get_zone().dead_station->substation) && !report.is_station_heard) {
-    sender_.send_message(envelope.sender, StationHeard{report.zone}, now);
+    sender_.send_message(report.far_end, StationHeard{report.zone}, now);
     sender_.send_message(peer_, StationHeard{report.zone}, now);
   }
-  if (is_station_heard(*zone, now) || !zone->store.add_report(envelope.sender, report, envelope.received_at)) {
+  if (is_station_heard(*zone, now) || !zone->store.add_report(report, envelope.received_at)) {
     return true;
   }
   zone->newest_tick = std::max(zone->newest_tick, report.tick);
@@ -61,7 +61,7 @@ bool DeadStationStage::on_report(const Envelope& envelope, const DeadStationRepo
   has_pending_zone_ = true;
   if (zone->store.is_complete(report.tick)) {
     zone->newest_complete_tick = std::max(zone->newest_complete_tick, report.tick);
-    decide_tick(*zone, report.tick, envelope.received_at);
+    decide_tick(*zone, report.tick, envelope.received_at, now);
   }
   return true;
 }
@@ -74,18 +74,23 @@ bool DeadStationStage::on_peer_message(const StationHeard& message, Timestamp no
   return zone != nullptr;
 }
 
-void DeadStationStage::decide_tick(Zone& zone, Tick tick, Timestamp received_at) {
+void DeadStationStage::decide_tick(Zone& zone, Tick tick, Timestamp received_at, Timestamp now) {
   const ZoneConfig& config = zone.store.get_zone();
-  const RuleResult result = evaluate_dead_station(config, config.settings, tick, zone.store.find_reports(tick));
-  if (!result.is_trip || result.window->start == zone.decided_start ||
-      received_at >= get_window_close_time(*result.window, config.settings, area_.timing)) {
+  const DeadStationReports reports = zone.store.find_reports(tick);
+  const RuleResult result = evaluate_dead_station(config, config.settings, tick, reports);
+  if (!result.is_trip || received_at >= get_window_close_time(*result.window, config.settings, area_.timing)) {
     return;
   }
-  zone.decided_start = zone.reported_start = result.window->start;
-  if (zone.candidate && is_same_fault(config, zone.candidate->window.start, zone.decided_start)) {
-    zone.candidate.reset();
+  if (result.window->start != zone.decided_start) {
+    zone.decided_start = zone.reported_start = result.window->start;
+    if (zone.candidate && is_same_fault(config, zone.candidate->window.start, zone.decided_start)) {
+      zone.candidate.reset();
+    }
+    listener_.on_decision(config, *result.window, zone.store.make_evidence(tick), received_at);
   }
-  listener_.on_decision(config, *result.window, zone.store.make_evidence(tick), received_at);
+  for (const DeadStationReport* report : reports) {
+    sender_.send_message(peer_, *report, now);
+  }
 }
 
 void DeadStationStage::search_candidate(Zone& zone, Tick tick) {

@@ -35,7 +35,7 @@ class DeadStationStage {
 
   Zone* find_zone(ZoneId zone);
   bool is_station_heard(const Zone& zone, Timestamp now) const;
-  void decide_tick(Zone& zone, Tick tick, Timestamp received_at);
+  void decide_tick(Zone& zone, Tick tick, Timestamp received_at, Timestamp now);
   void search_candidate(Zone& zone, Tick tick);
   void refuse_candidate(Zone& zone);
 

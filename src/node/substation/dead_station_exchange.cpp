@@ -55,11 +55,12 @@ void DeadStationExchange::send_due_report(Zone& zone, Timestamp now) {
   Message message = zone.sampler.get_report();
   auto& report = std::get<DeadStationReport>(message);
   report.zone = zone.store.get_zone().id;
+  report.far_end = id_;
   report.config_hash = zone.store.get_hash();
   report.is_echo = is_echo;
   report.is_station_heard = is_station_heard;
   // After a stall, the ticks are too old to decide a window.
-  if (!zone.store.add_report(id_, report, now)) {
+  if (!zone.store.add_report(report, now)) {
     return;
   }
   for (const NodeId far_end : zone.store.get_far_ends()) {
@@ -101,11 +102,11 @@ bool DeadStationExchange::on_message(const Envelope& envelope, const StationProb
 
 bool DeadStationExchange::on_message(const Envelope& envelope, const DeadStationReport& report, Timestamp now) {
   const std::size_t index = find_zone_index(report.zone);
-  if (index == zones_.size()) {
+  if (index == zones_.size() || report.far_end != envelope.sender) {
     return false;
   }
   mark_heard(envelope.sender, now);
-  if (Zone& zone = zones_[index]; zone.store.add_report(envelope.sender, report, now) && !report.is_echo) {
+  if (Zone& zone = zones_[index]; zone.store.add_report(report, now) && !report.is_echo) {
     zone.echo_until =
         std::max(zone.echo_until, report.tick + kEchoSampleCount * get_sample_interval(zone.get_station()));
   }

@@ -128,7 +128,7 @@ void assess_zone(UnprotectedZone& row, std::size_t zone_index, const MasterStatu
       set_failure(kHealthy, {substation});
     }
   }
-  for (const ZoneTerminal& member : row.zone->terminals) {
+  for (const ZoneTerminal& member : row.zone->dead_station ? row.zone->breakers : row.zone->terminals) {
     if (small_mtu_substations.contains(member.substation)) {
       set_failure(get_name(Alarm::small_path_mtu), {member.substation});
     }

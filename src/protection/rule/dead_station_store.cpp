@@ -8,11 +8,11 @@ namespace {
 constexpr Duration kMaxReportAge = 100ms;
 constexpr Duration kMaxReportLead = 5ms;
 
-/// Returns whether `report` has a reading that a log can store for each terminal of `sender`, and no other.
-bool has_expected_readings(const DeadStationConfig& station, NodeId sender, const DeadStationReport& report) {
+/// Returns whether `report` has a reading that a log can store for each terminal of its far end, and no other.
+bool has_expected_readings(const DeadStationConfig& station, const DeadStationReport& report) {
   std::size_t expected_count = 0;
   for (const FarTerminal& far : station.far_terminals) {
-    if (far.substation != sender) {
+    if (far.substation != report.far_end) {
       continue;
     }
     ++expected_count;
@@ -41,12 +41,12 @@ std::size_t DeadStationStore::get_slot_index(Tick tick, std::size_t far_end_inde
   return sample_number % kTickCount * far_ends_.size() + far_end_index;
 }
 
-bool DeadStationStore::add_report(NodeId sender, const DeadStationReport& report, Timestamp received_at) {
-  const std::size_t far_end_index = std::ranges::find(far_ends_, sender) - far_ends_.begin();
+bool DeadStationStore::add_report(const DeadStationReport& report, Timestamp received_at) {
+  const std::size_t far_end_index = std::ranges::find(far_ends_, report.far_end) - far_ends_.begin();
   if (far_end_index == far_ends_.size() || report.config_hash != hash_ ||
       report.tick < to_tick(received_at - kMaxReportAge) || report.tick > to_tick(received_at + kMaxReportLead) ||
       report.tick.time_since_epoch() % get_sample_interval(*zone_.dead_station) != 0ms ||
-      !has_expected_readings(*zone_.dead_station, sender, report)) {
+      !has_expected_readings(*zone_.dead_station, report)) {
     return false;
   }
   DeadStationReport& slot = slots_[get_slot_index(report.tick, far_end_index)];

@@ -21,7 +21,7 @@ class DeadStationStore {
 
   /// Returns false, and ignores `report`, if it is a duplicate, is not of a recent sample tick, or does not match the
   /// zone's configuration.
-  bool add_report(NodeId sender, const DeadStationReport& report, Timestamp received_at);
+  bool add_report(const DeadStationReport& report, Timestamp received_at);
   void discard_reports();
 
   DeadStationReports find_reports(Tick tick) const;

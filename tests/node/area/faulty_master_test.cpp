@@ -9,7 +9,8 @@ namespace {
 /// The holder alters its commands, and authenticates them with its own keys.
 class FaultyMasterTest : public testing::Test, protected AreaHarness {
  protected:
-  FaultyMasterTest() : AreaHarness("[[event]]\nat_ms = 100\naction = 'fault'\n") {}
+  explicit FaultyMasterTest(const std::string& events = "[[event]]\nat_ms = 100\naction = 'fault'\n")
+      : AreaHarness(events) {}
 
   std::set<Verdict> collect_verdicts(const std::function<void(Command&)>& alter_command) {
     alter_datagram = [&](std::vector<std::uint8_t>& datagram) {
@@ -112,6 +113,28 @@ TEST_F(FaultyMasterTest, RejectsOldRecordsUnderAFreshDeadline) {
   }
   run_for(100ms);
   EXPECT_EQ(read_entries<CommandEntry>(commands.begin()->first).at(0).verdict, Verdict::window_closed);
+  EXPECT_EQ(count_remote_trips(), 0);
+}
+
+class FaultyMasterDeadStationTest : public FaultyMasterTest {
+ protected:
+  FaultyMasterDeadStationTest()
+      : FaultyMasterTest(
+            "[protection]\ndead_station_delay_ms = 250\n[[event]]\nat_ms = 200\naction = 'fault'\n"
+            "name = 'f'\nelement = 'bus'\n") {
+    kill_node(get_terminal(plan, grid.find_fault_terminal("f", 0ms).value()).substation);
+  }
+};
+
+TEST_F(FaultyMasterDeadStationTest, UnalteredCommandExecutes) {
+  EXPECT_TRUE(collect_verdicts([](Command&) {}).contains(Verdict::executed));
+  EXPECT_GT(count_remote_trips(), 0);
+}
+
+TEST_F(FaultyMasterDeadStationTest, RejectsAWindowThatTheFarEndsReportsDoNotGive) {
+  const std::set<Verdict> verdicts =
+      collect_verdicts([](Command& command) { command.content.decision.window.start -= 8ms; });
+  EXPECT_TRUE(verdicts.contains(Verdict::rule_not_satisfied));
   EXPECT_EQ(count_remote_trips(), 0);
 }
 

@@ -93,6 +93,17 @@ TEST_F(DefaultTripDelay, DelaysOfOneVoltageLevelMakeOnlyItsNewZonesAmbiguous) {
   EXPECT_THAT(read_delays().at(100), testing::Contains("ELO-HOL 400"));
 }
 
+TEST_F(DefaultTripDelay, DeadStationStageFollowsRevisionsAndCanBeDisabled) {
+  EXPECT_THAT(plan_grid({"--dead-station-delay-ms", "20"}, 2), HasSubstr("expected 50 to 1000"));
+  EXPECT_THAT(plan_grid({"--dead-station-delay-ms", "250"}), HasSubstr("dead-station stage: 250 ms"));
+  EXPECT_EQ(read_plan()["dead_stations"].size(), read_plan()["grid"]["substations"].size());
+  grid.add_substation();
+  EXPECT_THAT(plan_grid(), HasSubstr("added: dead_station"));
+  run_planner({"--verify", get_path("run")});
+  EXPECT_THAT(plan_grid({"--dead-station-delay-ms", "0", "--skip-block-check"}), HasSubstr("removed: dead_station"));
+  EXPECT_FALSE(read_plan().contains("protection"));
+}
+
 TEST_F(DefaultTripDelay, AValueOutOfRangeIsRejected) {
   for (const std::string value : {"257", "-1", "nan"}) {
     EXPECT_THAT(plan_grid({"--trip-delay-ms=" + value}, 2), HasSubstr("outside the range 0 to 256"));

@@ -132,6 +132,27 @@ TEST_F(ConfigFile, EndsMustPartitionTheTerminalsAndBreakersOfTheirZone) {
   EXPECT_THAT([&] { read_ends(", { terminals = [1], breakers = [] }"); }, throws_input_error("at least one element"));
 }
 
+TEST_F(ConfigFile, DeadStationZoneNeedsAValidDelayAndATerminalAtEachFarEnd) {
+  const auto validate_zone = [&](const std::function<void(ZoneConfig&)>& edit_zone) {
+    MasterDaemonConfig config = read_edited_example();
+    ZoneConfig& zone = config.master.zones.front();
+    const ZoneTerminal far = zone.terminals.at(0);
+    zone.kind = ZoneKind::dead_station;
+    zone.dead_station = {zone.terminals.at(1).substation, 250ms, 0, {{far.terminal, far.substation}}};
+    zone.terminals.clear();
+    zone.breakers = {far};
+    edit_zone(zone);
+    read_master_config(directory.write_file("master.toml", "version = 1\n" + format_toml_table(config)));
+  };
+  EXPECT_NO_THROW(validate_zone([](ZoneConfig&) {}));
+  EXPECT_THAT([&] { validate_zone([](ZoneConfig& zone) { zone.dead_station->delay = 10ms; }); },
+              throws_input_error("expected 50 to 1000"));
+  EXPECT_THAT([&] { validate_zone([](ZoneConfig& zone) { zone.dead_station->far_terminals.clear(); }); },
+              throws_input_error("expected a terminal in each substation"));
+  EXPECT_THAT([&] { validate_zone([](ZoneConfig& zone) { zone.dead_station.reset(); }); },
+              throws_input_error("expected exactly in a zone of the kind dead_station"));
+}
+
 TEST_F(ConfigFile, OppositeTerminalNeedsAMeasuredOneAndIsNoBreaker) {
   SubstationDaemonConfig config = make_substation_example();
   const auto read_written = [&] {

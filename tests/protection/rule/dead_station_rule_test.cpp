@@ -16,7 +16,10 @@ class DeadStationRule : public testing::Test {
 
   DeadStationRule() {
     for (std::size_t end = 0; end < reports.size(); ++end) {
-      reports[end] = {.zone = zone.id, .config_hash = compute_dead_station_hash(zone), .tick = kReportTick};
+      reports[end] = {.zone = zone.id,
+                      .far_end = static_cast<NodeId>(end),
+                      .config_hash = compute_dead_station_hash(zone),
+                      .tick = kReportTick};
       reports[end].readings.push_back({TerminalId{static_cast<std::uint32_t>(end)}});
       set_samples(end, 0, kEnd, 0.5, false);
     }
@@ -156,16 +159,19 @@ TEST_F(DeadStationRule, SampleWithOneCoreIsRefusedAsBadQuality) {
 
 TEST_F(DeadStationRule, StoreAcceptsOnlyMatchingRecentReportsOfFarEnds) {
   DeadStationStore store(zone);
-  EXPECT_FALSE(store.add_report(NodeId{2}, reports[0], kReportTick));
-  EXPECT_FALSE(store.add_report(NodeId{1}, reports[0], kReportTick));
-  EXPECT_FALSE(store.add_report(NodeId{0}, reports[0], kReportTick + 1s));
+  for (const NodeId far_end : {NodeId{1}, NodeId{2}}) {
+    DeadStationReport foreign_report = reports[0];
+    foreign_report.far_end = far_end;
+    EXPECT_FALSE(store.add_report(foreign_report, kReportTick));
+  }
+  EXPECT_FALSE(store.add_report(reports[0], kReportTick + 1s));
   DeadStationReport other_delay = reports[0];
   other_delay.config_hash = ConfigHash{1};
-  EXPECT_FALSE(store.add_report(NodeId{0}, other_delay, kReportTick));
-  EXPECT_TRUE(store.add_report(NodeId{0}, reports[0], kReportTick));
-  EXPECT_FALSE(store.add_report(NodeId{0}, reports[0], kReportTick));
+  EXPECT_FALSE(store.add_report(other_delay, kReportTick));
+  EXPECT_TRUE(store.add_report(reports[0], kReportTick));
+  EXPECT_FALSE(store.add_report(reports[0], kReportTick));
   EXPECT_FALSE(store.is_complete(kReportTick));
-  EXPECT_TRUE(store.add_report(NodeId{1}, reports[1], kReportTick));
+  EXPECT_TRUE(store.add_report(reports[1], kReportTick));
   EXPECT_TRUE(store.is_complete(kReportTick));
 }
 

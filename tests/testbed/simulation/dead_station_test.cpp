@@ -88,6 +88,26 @@ TEST_F(DeadStation, StandbyTripsAfterTheHoldersCrash) {
   EXPECT_EQ(get_stage().outcome, FaultOutcome::on_time);
 }
 
+TEST_F(DeadStation, StandbyForwardsTheReportsOfAFarEndThatIsCutFromTheHolder) {
+  simulate_events(make_dead_fault("Fenwick", "FEN230") +
+                  "{at_ms = 730, action = 'cut', target = 'Easton', peer = 'holder', duration_ms = 300}");
+  EXPECT_EQ(get_stage().outcome, FaultOutcome::on_time);
+  std::set<NodeId> deciding_masters;
+  run.record.final_logs.back().for_each_entry([&](const LogEntry& entry, ByteSpan /*bytes*/) {
+    if (const auto* decision = std::get_if<DecisionEntry>(&entry)) {
+      deciding_masters.insert(decision->master);
+    }
+  });
+  EXPECT_EQ(deciding_masters.size(), 2);
+}
+
+TEST_F(DeadStation, DelaySetsTheClearingTime) {
+  simulate_events(make_dead_fault("Fenwick", "FEN230"), "protection.dead_station_delay_ms = 50");
+  EXPECT_LT(get_fault_duration(), 150ms);
+  simulate_events(make_dead_fault("Fenwick", "DAL-FEN"), "protection.dead_station_delay_ms = 1000");
+  EXPECT_THAT(list_tripped_breakers(), testing::IsEmpty());
+}
+
 TEST_F(DeadStation, SilentFarEndRefusesTheStage) {
   simulate_events(make_dead_fault("Fenwick", "FEN230") +
                   "{at_ms = 600, action = 'cut', target = 'Easton', duration_ms = 500}");

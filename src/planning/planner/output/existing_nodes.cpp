@@ -23,7 +23,10 @@ std::pair<NodeId, std::string> get_id_and_name(const DaemonConfig& config) {
 void check_registered_ids(const std::filesystem::path& directory, const ExistingNodes& nodes,
                           const IdRegistry& registry) {
   // Every element has a zone, and a registry has consecutive ids.
-  const std::size_t zone_count = registry.branches.size() + registry.buses.size() + registry.terminals.size();
+  const std::size_t zone_count = registry.branches.size() + registry.buses.size() + registry.terminals.size() +
+                                 std::ranges::count_if(registry.substations, [](const SubstationIdentity& station) {
+                                   return station.dead_station_zone.has_value();
+                                 });
   for (const auto& [area, config] : index_area_configs(nodes)) {
     for (const ZoneConfig& zone : config->master.zones) {
       if (to_underlying(zone.id) >= zone_count || to_underlying(area) >= registry.areas.size()) {
