@@ -74,7 +74,7 @@ TEST(CtCoreTest, EachCoreSaturatesDeeplyWithin10MsAtItsOwnTime) {
 TEST(CtCoreTest, MeasurementsOfASaturatedCoreAgreeWithItsSamples) {
   for (std::uint64_t seed = 0; seed < kSeedCount; ++seed) {
     FaultedCt ct(seed, make_saturation(0));
-    PhasorEstimator estimator = make_sample_estimator(kFrequencyHz);
+    PhasorEstimator estimator(make_estimator_settings(kFrequencyHz));
     for (Tick tick = kFaultTick - 30ms; tick < kFaultTick + 80ms; tick += 1ms) {
       const CoreMeasurement reading = ct.read_tick(tick).second_core.value();
       add_tick_samples(estimator, tick, ct.source.get_samples(0, 1));

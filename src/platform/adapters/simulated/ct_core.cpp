@@ -14,7 +14,7 @@ CtCore::CtCore(const Instrument& instrument, double frequency_hz, const Random& 
       random_(saturation_random),
       frequency_hz_(frequency_hz),
       knee_ratio_(random_.draw_uniform(kMinKneeRatio, kMaxKneeRatio)),
-      estimator_(make_sample_estimator(frequency_hz)) {}
+      estimator_(make_estimator_settings(frequency_hz)) {}
 
 void CtCore::draw_initial_flux(const StateTap& tap, double knee_pu) {
   for (std::size_t phase = 0; phase < branches_.size(); ++phase) {

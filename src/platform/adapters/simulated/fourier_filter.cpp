@@ -3,13 +3,13 @@
 namespace wabp {
 
 FourierFilter::FourierFilter(std::size_t channel_count, double frequency_hz)
-    : estimators_(kMaxCoreCount * channel_count, make_sample_estimator(frequency_hz)) {}
+    : estimators_(kMaxCoreCount * channel_count, TickEstimator(make_estimator_settings(frequency_hz), 1ms)) {}
 
 std::optional<PhasorEstimate> FourierFilter::estimate_tick(const SimulatedSource& source, Tick tick,
                                                            std::size_t channel_index, std::size_t core_index) {
-  PhasorEstimator& estimator = estimators_[kMaxCoreCount * channel_index + core_index];
+  TickEstimator& estimator = estimators_[kMaxCoreCount * channel_index + core_index];
   add_tick_samples(estimator, tick, source.get_samples(channel_index, core_index));
-  return estimator.estimate_phasors(tick);
+  return estimator.find_estimate(tick);
 }
 
 Measurement FourierFilter::filter_measurement(const SimulatedSource& source, Measurement measurement) {
@@ -18,6 +18,7 @@ Measurement FourierFilter::filter_measurement(const SimulatedSource& source, Mea
     if (const auto estimate = estimate_tick(source, measurement.tick, channel_index++, 0)) {
       bus.voltage = estimate->fundamental;
       bus.increment = estimate->increment;
+      bus.samples = estimate->samples;
     }
   }
   const auto filter_core = [&](CoreMeasurement& core, std::size_t core_index) {

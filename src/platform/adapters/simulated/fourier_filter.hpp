@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "platform/adapters/phasor/phasor_estimator.hpp"
+#include "platform/adapters/phasor/tick_estimator.hpp"
 #include "platform/adapters/simulated/simulated_source.hpp"
 
 namespace wabp {
@@ -22,7 +22,7 @@ class FourierFilter {
                                               std::size_t core_index);
 
   /// By channel, then by core.
-  std::vector<PhasorEstimator> estimators_;
+  std::vector<TickEstimator> estimators_;
 };
 
 /// Passes the measurements of a sampled source through a FourierFilter.
