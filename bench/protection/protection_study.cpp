@@ -20,17 +20,21 @@ struct StudyOptions {
   std::uint64_t first_seed = 1;
   std::uint64_t seed_count = 1;
   int duration_s = 20;
+  std::optional<int> round_trip_ms;
   std::optional<ZoneId> traced_zone;
 };
 
-void print_evidence_times(std::string_view group, std::vector<double> times_ms) {
+void print_times(std::string_view end, std::string_view group, std::vector<double> times_ms) {
   if (times_ms.empty()) {
     return;
   }
   std::ranges::sort(times_ms);
   const auto get_percentile = [&](std::size_t percent) { return times_ms[(times_ms.size() * percent + 99) / 100 - 1]; };
-  fmt::print("inception until the deciding frame, {} {} faults of at most 30 ohm: p50 {} ms, p99 {} ms, max {} ms\n",
-             times_ms.size(), group, get_percentile(50), get_percentile(99), times_ms.back());
+  const auto timely_count =
+      std::ranges::upper_bound(times_ms, to_milliseconds(TimingSettings{}.command_deadline)) - times_ms.begin();
+  fmt::print(
+      "inception until {}, {} {} faults of at most 30 ohm: p50 {} ms, p99 {} ms, max {} ms; {} within the deadline\n",
+      end, times_ms.size(), group, get_percentile(50), get_percentile(99), times_ms.back(), timely_count);
 }
 
 void print_record_counts(const RecordCounts& counts) {
@@ -57,6 +61,9 @@ void run_study(const StudyOptions& options) {
         storm->zipf_exponent = options.zipf_exponent.value_or(storm->zipf_exponent);
       }
     }
+    if (options.round_trip_ms) {
+      workload.interlock_round_trip = *options.round_trip_ms * 1ms;
+    }
     workload.traced_zone = options.traced_zone;
     const LoopHistory history = run_closed_loop(plan, workload, seed);
     assessment.add_history(plan, history);
@@ -76,8 +83,11 @@ void run_study(const StudyOptions& options) {
     fmt::print(" {}ms={}", pickup_ms, count);
   }
   fmt::print("\n");
-  print_evidence_times("single", assessment.single_evidence_times_ms);
-  print_evidence_times("overlapping", assessment.overlapping_evidence_times_ms);
+  print_times("the deciding frame", "single", assessment.single_evidence_times_ms);
+  print_times("the deciding frame", "overlapping", assessment.overlapping_evidence_times_ms);
+  if (options.round_trip_ms) {
+    print_times("the last trip signal", "detectable", assessment.signal_times_ms);
+  }
 }
 
 }  // namespace
@@ -96,6 +106,8 @@ int main(int argc, char** argv) try {
   app.add_option("--first-seed", options.first_seed);
   app.add_option("--seeds", options.seed_count, "Number of runs");
   app.add_option("--seconds", options.duration_s, "Simulated length of each run");
+  app.add_option("--round-trip-ms", options.round_trip_ms, "Also time the trip signals, with this round trip")
+      ->check(CLI::Range(9, 30));
   app.add_option("--trace-zone", options.traced_zone, "Print this zone's records at each tick");
   CLI11_PARSE(app, argc, argv);
   wabp::run_study(options);

@@ -1,2 +1,2 @@
-wabp_add_library(closed_loop wabp_decision wabp_measurement wabp_phasor wabp_power wabp_planner)
+wabp_add_library(closed_loop wabp_command_replay wabp_decision wabp_measurement wabp_phasor wabp_power wabp_planner)
 target_include_directories(wabp_closed_loop PUBLIC ${PROJECT_SOURCE_DIR}/tests)

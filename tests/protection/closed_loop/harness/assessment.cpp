@@ -57,6 +57,14 @@ class HistoryAssessor {
           .push_back(decisions.empty()
                          ? std::numeric_limits<double>::infinity()
                          : to_milliseconds(decisions.begin()->second - get_state_start(to_tick(period.from))));
+      if (history_.signals) {
+        const auto signals = find_windows(*history_.signals, fault.zone, period);
+        assessment_.signal_times_ms.push_back(signals.empty() ? std::numeric_limits<double>::infinity()
+                                                              : to_milliseconds(signals.begin()->second - period.from));
+        if (signals.empty() && !decisions.empty()) {
+          report(Finding::withheld);
+        }
+      }
     }
     if (decisions.empty()) {
       report(!period.is_detectable ? Finding::undetectable : is_refused ? Finding::refused : Finding::unreported);

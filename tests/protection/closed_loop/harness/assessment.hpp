@@ -21,13 +21,15 @@ enum class Finding : std::uint8_t {
   /// The fault rule gave one fault two identifiers, whether or not a master decided both.
   second_window,
   breaker_failure_trip,
+  /// An interlock withheld the signal of a closed end, for a fault of at most 30 ohm.
+  withheld,
   /// One for each refusal of either master.
   refusal_report,
   degraded_tick,
 };
 BOOST_DESCRIBE_ENUM(Finding, tripped, undetectable, refused, unreported, healthy_trip, second_decision,
-                    trip_after_refusal, missed_breaker_failure, second_window, breaker_failure_trip, refusal_report,
-                    degraded_tick)
+                    trip_after_refusal, missed_breaker_failure, second_window, breaker_failure_trip, withheld,
+                    refusal_report, degraded_tick)
 
 /// Compares closed-loop histories with their injected faults.
 struct Assessment {
@@ -40,6 +42,8 @@ struct Assessment {
   /// infinity without a trip. A fault overlaps another that shows in the phasors in its first cycle.
   std::vector<double> single_evidence_times_ms;
   std::vector<double> overlapping_evidence_times_ms;
+  /// For the same faults, the time from the inception to the last trip signal. See LoopHistory::signals.
+  std::vector<double> signal_times_ms;
 
   void add_history(const Plan& plan, const LoopHistory& history);
 };

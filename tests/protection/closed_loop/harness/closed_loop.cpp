@@ -14,6 +14,7 @@
 #include "protection/rule/faulted_phases.hpp"
 #include "support/sole_master_horizon.hpp"
 #include "testbed/power/virtual_equipment.hpp"
+#include "testbed/replay/command_replay.hpp"
 
 namespace wabp {
 namespace {
@@ -41,6 +42,17 @@ struct Station {
   StationFrame& get_frame(Tick tick) { return frames[tick.time_since_epoch().count() % kFrameHistoryLength]; }
 };
 
+std::vector<TimedWindow> list_signals(const CommandReplay& replay) {
+  std::vector<TimedWindow> signals;
+  for (const ReplayedCommand& command : replay.get_commands()) {
+    if (!command.signal_ticks.empty() && !command.is_withheld_at_closed_end()) {
+      const auto get_tick = [](const auto& signal) { return signal.second; };
+      signals.push_back({command.window, std::ranges::max_element(command.signal_ticks, {}, get_tick)->second});
+    }
+  }
+  return signals;
+}
+
 class ClosedLoop final : public DecisionListener {
  public:
   ClosedLoop(const Plan& plan, const Workload& workload, std::uint64_t seed)
@@ -50,6 +62,9 @@ class ClosedLoop final : public DecisionListener {
         simulator_(plan, workload.events, seed),
         equipment_(plan, simulator_, seed, get_one_core_percent(workload.cores), workload.uses_fourier_filter),
         current_records_(plan.terminals.size()) {
+    if (workload.interlock_round_trip) {
+      commands_.emplace(plan.areas[0].timing, *workload.interlock_round_trip);
+    }
     for (const PlanNode& node : plan.nodes) {
       if (node.is_master) {
         engines_.emplace_back(master_configs_.emplace_back(make_master_config(plan, node.id)), now_, *this,
@@ -75,6 +90,12 @@ class ClosedLoop final : public DecisionListener {
         engine.on_timer(now_);
       }
       evaluate_all_zones();
+      if (commands_) {
+        commands_->process_commands(now_, engines_.front());
+      }
+    }
+    if (commands_) {
+      history_.signals = list_signals(*commands_);
     }
     history_.grid = simulator_.get_record();
     return history_;
@@ -82,6 +103,10 @@ class ClosedLoop final : public DecisionListener {
 
   void on_decision(const ZoneConfig& zone, const Window& window, const Evidence& evidence, Timestamp) override {
     history_.decisions.push_back({window, evidence.tick});
+    if (commands_ && std::ranges::any_of(master_configs_.front().zones,
+                                         [&](const ZoneConfig& first_zone) { return &first_zone == &zone; })) {
+      commands_->add_decision(zone, window, evidence);
+    }
     if (workload_.executes_trips && commanded_windows_.insert(window).second) {
       for (const ZoneTerminal& breaker : zone.breakers) {
         trips_.emplace(now_ + stations_[to_underlying(breaker.substation)].path_delay,
@@ -104,6 +129,9 @@ class ClosedLoop final : public DecisionListener {
     }
     for (const AreaConfig& area : config.areas) {
       stations_.back().areas.push_back(area.id);
+    }
+    if (commands_) {
+      commands_->add_substation(config);
     }
   }
 
@@ -135,7 +163,11 @@ class ClosedLoop final : public DecisionListener {
       }
       StationFrame& frame = station.get_frame(measurement->tick);
       frame.records.clear();
-      for (const TerminalRecord& record : station.monitor.process_measurement(*measurement, station.is_clock_good)) {
+      const auto records = station.monitor.process_measurement(*measurement, station.is_clock_good);
+      if (commands_) {
+        commands_->add_tick(station.id, *measurement, records, station.monitor);
+      }
+      for (const TerminalRecord& record : records) {
         frame.records.push_back({record});
         current_records_[to_underlying(record.terminal)] = &record;
       }
@@ -197,6 +229,7 @@ class ClosedLoop final : public DecisionListener {
   /// By TerminalId.
   std::vector<const TerminalRecord*> current_records_;
   std::multimap<Tick, std::tuple<ZoneTerminal, Window, TripPhases>> trips_;
+  std::optional<CommandReplay> commands_;
   std::set<Window> commanded_windows_;
   std::set<Window> rule_windows_;
   LoopHistory history_;

@@ -32,6 +32,9 @@ struct Workload {
   std::vector<ClockStep> clock_steps;
   /// If false, no decision reaches a breaker.
   bool executes_trips = true;
+  /// Passes the decisions of the first master through the interlocks too, with this round trip. That gives
+  /// LoopHistory::signals, and does not change when a breaker trips.
+  std::optional<std::chrono::milliseconds> interlock_round_trip;
   /// Prints this zone's records at each tick.
   std::optional<ZoneId> traced_zone;
 };
@@ -62,6 +65,8 @@ struct LoopHistory {
   GridRecord grid;
   /// Of both masters, with the evidence tick.
   std::vector<TimedWindow> decisions;
+  /// With the last trip signal, for each decision that no closed end withheld. See Workload::interlock_round_trip.
+  std::optional<std::vector<TimedWindow>> signals;
   /// Of both masters, with the report time.
   std::vector<TimedRefusal> refusals;
   /// Every window that the fault rule trips on the complete records of any tick, with the first such tick.
