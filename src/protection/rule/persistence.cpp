@@ -19,6 +19,8 @@ constexpr std::int64_t kMinSustainedPhasorPercent = 50;
 constexpr std::int64_t kSustainedRmsPercent = 120;
 /// Saturation that leaves the signs of linearity takes at most this multiple of the current that passed before it.
 constexpr std::int64_t kMaxHiddenLossMultiple = 2;
+/// Of the steady charging current. The charge of a full swing of the voltage gives 3, and samples can add to its mean.
+constexpr std::int64_t kMaxRingingMultiple = 5;
 /// In each tick.
 constexpr std::int64_t kThroughRetentionPercent = 95;
 
@@ -35,6 +37,23 @@ std::int64_t compute_flow_threshold(ZoneRecords records, std::int64_t percent) {
 
 std::int64_t get_pickup_current(const ZoneSettings& settings) {
   return std::int64_t{settings.pickup_milli_pu} * kCurrentUnitsPerPu / 1000;
+}
+
+/// Bounds the mean of three ticks of the current with which a change of the voltage discharges the branch. The two
+/// bounds of any checkpoint together exceed the steady charging current.
+std::int64_t bound_ringing(ZoneRecords records) {
+  std::int64_t charging_current = 0;
+  for (const TerminalRecord* record : records) {
+    const auto sum_bounds = [](const auto& currents) {
+      return (std::abs(currents.error_bound) + std::abs(currents.charging_bound)) * get_scale(currents);
+    };
+    std::int64_t share = sum_bounds(record->currents);
+    for (const Checkpoint& checkpoint : record->checkpoints) {
+      share = checkpoint.is_usable() ? std::min(share, sum_bounds(checkpoint.currents)) : share;
+    }
+    charging_current += share;
+  }
+  return kMaxRingingMultiple * charging_current;
 }
 
 /// False for the records that releases up to 0.6.0 logged, and for a source without instantaneous values.
@@ -80,8 +99,13 @@ class RecentDifferential {
            std::abs(sustained_[phase]) > compute_flow_threshold(records_, kMinSustainedPhasorPercent);
   }
   bool is_persistent(std::size_t phase) const {
-    return is_strongly_sustained(phase) &&
-           get_proven_current(kEarlierInstant, phase) > compute_flow_threshold(records_, kMinPhasorPercent);
+    if (!is_strongly_sustained(phase)) {
+      return false;
+    }
+    // A weak fault of a long line exceeds only its own phasor.
+    const std::int64_t ringing_bound = std::min(bound_ringing(records_), compute_flow_threshold(records_, 100));
+    return get_proven_current(kEarlierInstant, phase) >
+           std::max(ringing_bound, compute_flow_threshold(records_, kMinPhasorPercent));
   }
 
   /// Returns whether a fault behind an end may have driven a CT so far into saturation that get_proven_current() is
