@@ -50,6 +50,8 @@ constexpr double kMinBalanceRatio = 0.7;
 /// No checkpoint from before the event is left at this age, so no window can start.
 constexpr Duration kMaxSwitchingAge = kCheckpointInterval * (kMaxCheckpoints + 1);
 constexpr double kSwitchingMargin = 1.1;
+/// At 60 Hz.
+constexpr double kMaxRadiansPerTick = 0.377;
 /// Without waveforms, a phasor follows a step in at least this many ticks.
 constexpr double kMinRampTickCount = 16;
 
@@ -58,6 +60,18 @@ double estimate_final_change(const TerminalChange& change) {
   // A fully offset waveform has twice the peak of a sinusoid.
   return change.is_from_waveforms ? get_max_value(change.current_increment) / (2 * std::numbers::sqrt2)
                                   : kMinRampTickCount * get_max_magnitude(change.current_step);
+}
+
+/// Returns the least RMS change of a resistance and an inductance in series. While their current rises, its settled
+/// amplitude exceeds its value or its slope, whatever its DC offset.
+double estimate_rising_change(const PhaseSamples& increment, const PhaseSamples& previous_increment) {
+  double change_pu = 0;
+  for (std::size_t phase = 0; phase < increment.size(); ++phase) {
+    const double current_pu = (increment[phase] + previous_increment[phase]) / 2;
+    const double slope_pu = (increment[phase] - previous_increment[phase]) / kMaxRadiansPerTick;
+    change_pu = std::max(change_pu, current_pu * slope_pu > 0 ? std::min(std::abs(current_pu), std::abs(slope_pu)) : 0);
+  }
+  return change_pu / std::numbers::sqrt2;
 }
 
 bool is_ringing(const TerminalChange& change) {
@@ -105,7 +119,10 @@ bool ShuntSwitchingBound::may_be_switching(const TerminalChange& change, Duratio
   std::ranges::transform(change.current_change, currents_pu.begin(), get_magnitude);
   std::ranges::sort(currents_pu);
   const auto [smallest_pu, median_pu, largest_pu] = currents_pu;
-  const double current_pu = is_ringing(change) ? largest_pu : std::max(largest_pu, estimate_final_change(change));
+  // A capacitor's ringing may have set `rising_change_pu_`, and has ended later.
+  const double least_change_pu =
+      std::max(estimate_final_change(change), age <= kPoleClosingTime ? rising_change_pu_ : 0);
+  const double current_pu = is_ringing(change) ? largest_pu : std::max(largest_pu, least_change_pu);
   const bool is_single_phase = age > kPoleClosingTime && median_pu < kMinSecondPoleRatio * largest_pu;
   const bool has_fault_angle = current_pu > max_reactive_current_pu_ || is_resistive(change, age, is_single_phase);
   const SwitchingLimits& limits = has_fault_angle ? kLoadLimits : kReactiveLimits;
@@ -131,9 +148,10 @@ bool ShuntSwitchingBound::may_be_switching(const TerminalChange& change, Duratio
 void ShuntSwitchingBound::update_bound(const TerminalChange& change) {
   const PhaseSamples voltage = change.voltage_samples.value_or(PhaseSamples{});
   const PhaseSamples previous_voltage = std::exchange(previous_voltage_, voltage);
+  const PhaseSamples previous_increment = std::exchange(previous_increment_, change.current_increment);
   if (!change.is_disturbed) {
     is_refuted_ = is_refutation_final_ = false;
-    peak_change_pu_ = 0;
+    peak_change_pu_ = rising_change_pu_ = 0;
     ground_loop_sums_ = phase_loop_sums_ = {};
     last_undisturbed_tick_ = change.tick;
     reference_voltage_pu_ = get_max_magnitude(change.voltage);
@@ -147,6 +165,7 @@ void ShuntSwitchingBound::update_bound(const TerminalChange& change) {
     ground_loop_sums_[phase].add_sample(get_voltage(phase), current[phase]);
     phase_loop_sums_[phase].add_sample(get_voltage(phase) - get_voltage(next), current[phase] - current[next]);
   }
+  rising_change_pu_ = std::max(rising_change_pu_, estimate_rising_change(change.current_increment, previous_increment));
   is_refuted_ = is_refutation_final_ || !may_be_switching(change, age);
   // Ringing can carry a phasor past any limit for a moment.
   is_refutation_final_ |= is_refuted_ && !is_ringing(change);

@@ -38,6 +38,8 @@ class ShuntSwitchingBound {
   void update_bound(const TerminalChange& change);
   /// In per unit.
   double get_bound() const;
+  /// Returns whether the present event has proved to be neither switching, nor ringing or a short pulse.
+  bool is_refutation_final() const { return is_refutation_final_; }
 
  private:
   /// Of one loop's voltage and current increment, over the ticks of the event's first cycle.
@@ -66,6 +68,9 @@ class ShuntSwitchingBound {
   std::array<WaveformSums, 3> ground_loop_sums_{};
   std::array<WaveformSums, 3> phase_loop_sums_{};
   PhaseSamples previous_voltage_{};
+  PhaseSamples previous_increment_{};
+  /// The least RMS change that explains the event's first ticks.
+  double rising_change_pu_ = 0;
 };
 
 }  // namespace wabp

@@ -386,13 +386,15 @@ void TerminalMonitor::update_currents(const TerminalInput& input, std::uint8_t o
   CurrentUncertainty uncertainty{compensator_.get_current_gain() * std::max(error_pu, thresholds_pu_.noise) +
                                      std::max(vt_error_pu - compensator_.get_current_gain() * input.margin_pu, 0.0),
                                  compensator_.get_shunt_error_bound(voltage_error_pu), overcurrent_phases};
-  uncertainty.error_bound_pu += compensator_.get_current_gain() * input.measurement.impulse_error_pu + tap_error_pu_ +
+  // Once an event is no pulse, the interlock covers any on top of it. A single core's impulses may be its saturation.
+  const double impulse_error_pu =
+      bus.has_two_cores && switching_bound_.is_refutation_final() ? 0 : input.measurement.impulse_error_pu;
+  uncertainty.error_bound_pu += compensator_.get_current_gain() * impulse_error_pu + tap_error_pu_ +
                                 (is_transformer_ ? bound_deep_saturation(input.measurement, compensator_) : 0);
   // A checkpoint keeps its resolution, because it is only a reference. The switching bound includes the impulses.
   CurrentUncertainty present_uncertainty = uncertainty;
-  present_uncertainty.error_bound_pu +=
-      std::max(switching_bound_.get_bound() - input.measurement.impulse_error_pu, 0.0) +
-      (sample.is_extrapolated ? kUnboundedCurrentPu : 0);
+  present_uncertainty.error_bound_pu += std::max(switching_bound_.get_bound() - impulse_error_pu, 0.0) +
+                                        (sample.is_extrapolated ? kUnboundedCurrentPu : 0);
   record.line_voltages.reset();
   if (has_line_shunt_ && !(bus.has_two_cores && bus.is_faulted())) {
     record.line_voltages = encode_line_voltages(find_line_voltages(input.measurement, sample.voltage, voltage));

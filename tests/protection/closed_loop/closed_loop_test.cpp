@@ -29,6 +29,19 @@ void expect_no_violation(Assessment& assessment, bool has_only_one_core_bus_faul
   }
 }
 
+TEST(WaveformStormTest, ImpulsesOfEarlierFaultsDelayNoTripSignal) {
+  constexpr std::uint64_t kStormSeed = 5102;
+  const Plan plan = make_scenario_plan({.substation_count = 30}, kStormSeed, std::nullopt);
+  Workload workload = make_workload(WorkloadKind::storm, plan, 2s, kStormSeed);
+  workload.uses_fourier_filter = true;
+  workload.interlock_round_trip = 10ms;
+  Assessment assessment;
+  assessment.add_history(plan, run_closed_loop(plan, workload, kStormSeed));
+  expect_no_violation(assessment);
+  ASSERT_GT(assessment.signal_times_ms.size(), 30);
+  EXPECT_LE(std::ranges::max(assessment.signal_times_ms), 25);
+}
+
 std::vector<WorkloadKind> get_workload_kinds() {
   std::vector<WorkloadKind> kinds;
   for_each_enumerator<WorkloadKind>([&](WorkloadKind kind) { kinds.push_back(kind); });
