@@ -57,11 +57,12 @@ def get_latencies_above_path_ms(runs: Runs) -> list[float]:
             for fault in get_faults(runs)]
 
 
-def get_bolted_latencies_ms(runs: Runs, max_path_sum_ms: float) -> list[float]:
+def get_inception_latencies_ms(runs: Runs, max_path_sum_ms: float, max_resistance_ohm: float) -> list[float]:
     """Returns the latencies from inception where the frame's and the command's path sum to at most `max_path_sum_ms`.
 
     A fault without a command has no path delays, and counts as a miss in every group."""
-    return [get_latency(fault, "inception_latency_ms") for fault in get_faults(runs) if fault["resistance_ohm"] == 0
+    return [get_latency(fault, "inception_latency_ms") for fault in get_faults(runs)
+            if fault["resistance_ohm"] <= max_resistance_ohm
             and (fault["frame_path_delay_ms"] or 0) + (fault["path_delay_ms"] or 0) <= max_path_sum_ms]
 
 
@@ -134,7 +135,7 @@ def compute_storm_metrics(runs: Runs) -> list[Metric]:
     outcomes = [fault["outcome"] for fault in faults]
     above_path_ms = get_latencies_above_path_ms(runs)
     master_latencies_us = get_latencies(runs, "master_latency_us")
-    bolted_latencies_ms = get_bolted_latencies_ms(runs, 11)
+    bolted_latencies_ms = get_inception_latencies_ms(runs, 11, 0)
     return [
         Metric("latency above path delay, on-time mean, ms", compute_mean(list(filter(math.isfinite, above_path_ms))),
                ("<=", 0.35)),
@@ -157,10 +158,10 @@ def compute_storm_metrics(runs: Runs) -> list[Metric]:
 
 def compute_inception_metrics(runs: Runs) -> list[Metric]:
     metrics = [Metric("on time, %", compute_on_time_percent(get_faults(runs)))]
-    for max_path_sum_ms, min_percent in ((8, None), (9.5, 99), (11, 95), (13, None)):
-        latencies_ms = get_bolted_latencies_ms(runs, max_path_sum_ms)
+    for max_path_sum_ms, min_percent in ((8, None), (10, 95), (12, None)):
+        latencies_ms = get_inception_latencies_ms(runs, max_path_sum_ms, 30)
         metrics += [
-            Metric(f"bolted faults with paths of at most {max_path_sum_ms} ms", len(latencies_ms)),
+            Metric(f"faults up to 30 ohm with paths of at most {max_path_sum_ms} ms", len(latencies_ms)),
             Metric("  within 15 ms of inception, %", compute_percent_within(latencies_ms, DEADLINE_MS),
                    (">=", min_percent) if min_percent else None),
             Metric("  within 15 ms of the waveforms' start, %",

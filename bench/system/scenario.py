@@ -44,8 +44,8 @@ def make_storm(duration_s: int, is_monitored: bool = False, has_process_bus: boo
                     has_process_bus=has_process_bus)
 
 
-def make_bolted_storm(duration_s: int) -> Scenario:
-    """Half of a storm's faults are bolted. Without a Zipf law they fall on many lines, and so on many path delays."""
+def make_uniform_storm(duration_s: int) -> Scenario:
+    """Without a Zipf law the faults fall on many lines, and so on many path delays."""
     return Scenario(duration_s, [make_storm_event(duration_s) | {"zipf_exponent": 0}], has_process_bus=True)
 
 

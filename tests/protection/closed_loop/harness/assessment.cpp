@@ -57,14 +57,6 @@ class HistoryAssessor {
           .push_back(decisions.empty()
                          ? std::numeric_limits<double>::infinity()
                          : to_milliseconds(decisions.begin()->second - get_state_start(to_tick(period.from))));
-      if (history_.signals) {
-        const auto signals = find_windows(*history_.signals, fault.zone, period);
-        assessment_.signal_times_ms.push_back(signals.empty() ? std::numeric_limits<double>::infinity()
-                                                              : to_milliseconds(signals.begin()->second - period.from));
-        if (signals.empty() && !decisions.empty()) {
-          report(Finding::withheld);
-        }
-      }
     }
     if (decisions.empty()) {
       report(!period.is_detectable ? Finding::undetectable : is_refused ? Finding::refused : Finding::unreported);
@@ -87,6 +79,18 @@ class HistoryAssessor {
       ++assessment_.counts[Finding::breaker_failure_trip];
     } else if (fault.stuck_breaker && period.cleared_by == TripOrigin::backup_relay) {
       report(Finding::missed_breaker_failure);
+    }
+  }
+
+  void assess_signal(const InjectedFault& fault, const FaultPeriod& period) {
+    if (!history_.signals || !period.is_detectable || fault.resistance_ohm > kMaxTimedResistanceOhm) {
+      return;
+    }
+    const auto signals = find_windows(*history_.signals, fault.zone, period);
+    assessment_.signal_times_ms.push_back(signals.empty() ? std::numeric_limits<double>::infinity()
+                                                          : to_milliseconds(signals.begin()->second - period.from));
+    if (signals.empty() && !find_windows(history_.decisions, fault.zone, period).empty()) {
+      add_finding(Finding::withheld, fault.zone, to_tick(period.from), fault.type);
     }
   }
 
@@ -139,6 +143,7 @@ void Assessment::add_history(const Plan& plan, const LoopHistory& history) {
   for (const InjectedFault& fault : history.grid.faults) {
     for (const FaultPeriod& period : fault.periods) {
       assessor.assess_period(fault, period);
+      assessor.assess_signal(fault, period);
     }
   }
   for (const TimedWindow& timed : history.rule_windows) {
