@@ -29,13 +29,9 @@ constexpr double kMinInfeedRatio = 0.75;
 /// The errors of two class 3P VTs.
 constexpr double kBusbarVoltageTolerancePu = 0.1;
 
-unsigned find_saturated_phases(const TerminalRecord& record) {
-  constexpr unsigned kAllPhases = 0b111;
-  if (!record.cores) {
-    return kAllPhases;
-  }
-  return (record.cores->distorted_phases & kAllPhases) |
-         (record.cores->other_currents ? record.get_nonlinear_phases() : 0);
+CtLinearity assess_linearity(const TerminalRecord& record) {
+  const unsigned phases = record.get_nonlinear_phases();
+  return {phases, record.cores && !record.cores->other_currents ? phases & record.cores->distorted_phases : phases};
 }
 
 OmittedBreakers omit_unselected(std::span<const std::size_t> listed_bays, const BusbarSelection& selection) {
@@ -165,7 +161,7 @@ void BusbarMonitor::read_currents(const Measurement& measurement, std::span<cons
   are_cts_linear_ = true;
   for (std::size_t index = 0; index < bays_.size(); ++index) {
     const TerminalRecord& record = records[bays_[index].terminal_index];
-    linearities_[index] = {record.get_nonlinear_phases(), find_saturated_phases(record)};
+    linearities_[index] = assess_linearity(record);
     are_cts_linear_ &= record.get_nonlinear_phases() == 0;
     open_bays_[index] = record.direction == Direction::open;
     if (bays_[index].terminal_index < measurement.terminals.size()) {

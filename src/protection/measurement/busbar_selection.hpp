@@ -49,7 +49,7 @@ struct BusbarSelection {
 struct CtLinearity {
   /// The CT lacks two of the three signs of linearity, as each does until the zone's fault is proven.
   unsigned unproven_phases = 0;
-  /// Its waveform is distorted, or its cores disagree.
+  /// Those of them in which its waveform is distorted, or its cores disagree.
   unsigned saturated_phases = 0;
 };
 
