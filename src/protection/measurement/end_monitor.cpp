@@ -82,6 +82,23 @@ bool has_saturated_ct(std::span<const std::size_t> terminals, std::span<const Te
   return std::ranges::any_of(terminals, [&](std::size_t index) { return records[index].may_be_saturated(); });
 }
 
+/// Sets each phase of `currents` to 0 in which a CT of `terminals` may be saturated.
+void discard_nonlinear_phases(std::span<const std::size_t> terminals, std::span<const TerminalRecord> records,
+                              std::span<std::array<ThreePhase, 2>> currents) {
+  unsigned phases = 0;
+  for (const std::size_t index : terminals) {
+    const CoreEvidence cores = records[index].cores.value_or(CoreEvidence{});
+    phases |= cores.other_currents ? ~0U : cores.bits | cores.distorted_phases;
+  }
+  for (auto& cores : currents) {
+    for (std::size_t phase = 0; phase < cores[0].size(); ++phase) {
+      if ((phases >> phase & 1U) != 0) {
+        cores[0][phase] = cores[1][phase] = 0;
+      }
+    }
+  }
+}
+
 /// A core without a valid reading takes the other's.
 std::array<ThreePhase, 2> read_cores(const TerminalMeasurement& reading) {
   const ThreePhase& second =
@@ -194,13 +211,16 @@ bool EndMonitor::detect_infeed(const End& end, const Measurement& measurement, s
   }
   // The other end's switching can change the sum by the shunts' current.
   const double max_shunt_pu = end.noise_pu + end.shunt_pu;
-  const bool is_large = !sums_to_zero(as_span(currents), max_shunt_pu, kEndSumErrorRatio);
-  history.has_passed_through |= !is_large && largest_change_pu > 2 * max_shunt_pu;
-  if (has_saturated_ct(end.terminals, records)) {
-    return history.infeed_count == kMinInfeedCount || !history.has_passed_through;
+  const auto is_large = [&] { return !sums_to_zero(as_span(currents), max_shunt_pu, kEndSumErrorRatio); };
+  history.has_passed_through |= !is_large() && largest_change_pu > 2 * max_shunt_pu;
+  const bool is_saturated = has_saturated_ct(end.terminals, records);
+  discard_nonlinear_phases(end.terminals, records, {currents.data(), currents.size()});
+  if (is_large()) {
+    history.infeed_count = std::min(history.infeed_count + 1, kMinInfeedCount);
+  } else if (!is_saturated) {
+    history.infeed_count = 0;
   }
-  history.infeed_count = is_large ? std::min(history.infeed_count + 1, kMinInfeedCount) : 0;
-  return true;
+  return !is_saturated || history.infeed_count == kMinInfeedCount || !history.has_passed_through;
 }
 
 void EndMonitor::update_history(const End& end, const Measurement& measurement, std::span<const TerminalRecord> records,

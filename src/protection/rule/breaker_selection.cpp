@@ -104,10 +104,14 @@ bool are_omitted_ends_separate(const ZoneSettings& settings, ZoneRecords records
       omitted.push_back(record);
     }
   }
+  // In the first ticks, a clock error or the travel time delays the change of a connected end's voltage.
+  const auto is_established = [](const TerminalRecord* record) {
+    return record->end.is_coupled && record->since_age_ms >= kPersistenceTickCount;
+  };
   return std::ranges::all_of(omitted, [&](const TerminalRecord* record) {
     const auto is_less_disturbed = [&](const TerminalRecord* sibling) {
       return sibling->has_flag(TerminalFlag::breaker_closed) && std::ranges::any_of(feeding, [&](const auto* source) {
-               return source->end.is_coupled && is_voltage_change_smaller(sibling->end, source->end);
+               return is_established(source) && is_voltage_change_smaller(sibling->end, source->end);
              });
     };
     return (record->end.is_isolated && is_end_isolated(feeding)) ||
@@ -210,15 +214,6 @@ bool are_disconnectors_proven(const ZoneSettings& settings, ZoneRecords records)
   EndRecords connected;
   std::ranges::copy_if(records, std::back_inserter(connected),
                        [](const auto* record) { return !record->end.is_isolated; });
-  // An open position may be wrong too, and the first ticks of a weak infeed through it are under the tolerance.
-  const auto is_established = [](const TerminalRecord* record) {
-    return record->end.is_coupled && record->since_age_ms >= kPersistenceTickCount;
-  };
-  if (connected.size() < records.size() && std::ranges::none_of(records, is_established) &&
-      !std::ranges::all_of(
-          records, [&](const auto* record) { return feeds_fault(settings, find_sibling_records(records, *record)); })) {
-    return false;
-  }
   if (connected.size() < records.size() && !are_omitted_ends_separate(settings, records, connected)) {
     return false;
   }

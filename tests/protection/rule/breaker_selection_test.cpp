@@ -78,6 +78,8 @@ TEST_F(BreakerSelectionTest, SaturatedThroughCurrentOfTheHealthyBayAddsNoBreaker
   isolate_end(0);
   set_currents({4, 3, 1, -3});
   get_record(2).end.is_coupled = get_record(3).end.is_coupled = false;
+  get_record(2).set_flag(TerminalFlag::breaker_closed);
+  get_record(0).end.voltage_change = 100;
   EXPECT_FALSE(are_disconnectors_proven(zone.settings, records));
   get_record(0).since_age_ms = kPersistenceTickCount;
   EXPECT_TRUE(are_disconnectors_proven(zone.settings, records));
@@ -128,10 +130,10 @@ TEST_F(BreakerSelectionTest, ClosedEndWithoutInfeedIsOmittedOnlyIfItsVoltageOrAS
   const std::array<const TerminalRecord*, 4> records{&get_record(0), &get_record(1), &get_record(2), &get_record(3)};
   isolate_end(0);
   set_currents({4, 3, 1, -1});
-  get_record(0).since_age_ms = kPersistenceTickCount;
   get_record(0).end.voltage_change = 100;
   get_record(2).end.voltage_change = 95;
   EXPECT_TRUE(are_disconnectors_proven(zone.settings, records));
+  get_record(0).since_age_ms = kPersistenceTickCount;
   get_record(2).set_flag(TerminalFlag::breaker_closed);
   EXPECT_FALSE(are_disconnectors_proven(zone.settings, records));
   get_record(2).end.voltage_change = 80;

@@ -77,6 +77,14 @@ TEST_F(EndMonitorTest, InfeedOfLinearCtsOutlastsTheirSaturation) {
   EXPECT_TRUE(run_ticks(3, false, 9, 0).is_coupled);
 }
 
+TEST_F(EndMonitorTest, SaturationInAnotherPhaseHidesNoInfeed) {
+  run_ticks(100, false, 1, -1);
+  records[0].direction = Direction::forward;
+  records[0].cores = records[1].cores = CoreEvidence{.bits = 0b010};
+  run_ticks(3, false, 2, -2);
+  EXPECT_TRUE(run_ticks(2, false, 5, 3).is_coupled);
+}
+
 TEST_F(EndMonitorTest, EndOfAStationWithoutOtherCurrentsIsCoupledByItsVoltage) {
   run_ticks(100, false, 0, 0);
   records[0].direction = Direction::weak_infeed;
