@@ -44,12 +44,9 @@ behind a late position. A bus fault now uses the latest reference, and a breaker
 Seeds 9000 to 9069 then gave 2,956 faults and no healthy trip. Without failures 1,478 of 1,517 were on time, 18 late and 21 refused; with them 1,236 of 1,439. These
 count all layouts. One selection omitted a breaker: that of an unloaded transformer, whose selector wrongly read open.
 
-## What remains
+## What remained
 
-A tie whose selector wrongly reads open, and whose current happens to cancel in the load and in the fault, has the measurements of no tie. Only the one busbar then trips, and
-the fault of the rest gets a second window.
-A tie that opens in the 30 ms before a fault, and still reads closed, merges the busbars.
-A bay without current cannot be located, so it follows its inputs. Refusing then would leave every station with a spare bay unprotected.
+An idle tie that read open, a tie that had just opened, and a bay without current still selected wrong breakers. [They are now refused](wrong-disconnector-positions.md).
 
 ## A standing false alarm
 

@@ -67,10 +67,7 @@ The aim of 99.9% is missed under this campaign's saturation and overlaps.
 
 ## What remains
 
-- A disconnector is open but reads closed, and the breaker next to it fails for a fault on its other side. The stage trips that line's far end. Both stations measure an idle
-  line with closed positions, as in the two omissions above, where that trip was necessary. Comparing the two ends' voltages would separate most such cases; it is not built.
-- If a line is idle and its disconnector wrongly reads open, an end that feeds under about 0.2 pu plus a third of its bay's through current is left out. One near that limit can cross it between two ticks,
-  so two masters with different frames could decide different breakers. No run showed that.
+- A wrong position on an idle line added or omitted the far end. [The ends' voltages now decide](wrong-disconnector-positions.md).
 - Four records with 11 checkpoints make a command of 1,328 bytes, so a tapped line between three bays has a trip delay of at most 128 ms.
 
 ## Blocks of a middle breaker

@@ -1,0 +1,65 @@
+# One wrong disconnector position
+
+## Problem
+
+Positions choose which breakers of a faulted zone trip. Five cases let a wrong input add or omit breakers, each where the currents that should have contradicted it were absent.
+The earlier notes called their measurements equal to those of a healthy case. That was true of the currents at one tick, but not of the voltages, of the far end, or of the minutes before.
+
+The rule is now the same everywhere: a set of breakers trips only if no single wrong input would need another set of closed breakers. Otherwise the fault is refused, or the stage is `late`.
+
+## A line's disconnector
+
+**A closed one reads open, and the far end has no infeed.** In the superimposed network the fault has the largest change of voltage. A connected end without current has the fault's own voltage, so it changes at least
+as much as any end that feeds. A smaller change therefore proves the separation.
+
+| Evidence | Result |
+|---|---|
+| The checkpoints' voltage angles | Not built. An idle line's ends differ by less than the VTs' 2 degrees |
+| Absolute phasors (`line_voltages`) | Not built. Two VTs and a clock error of 0.6 ms leave over 0.2 pu, more than a resistive fault changes |
+| The lowest phase's magnitude | Not built. A fault of 50 ohm at a strong 230 kV bus changes the voltage by 0.2 pu, and its magnitude by 0.02 |
+| **The magnitude of the change, without zero sequence** | One byte. It needs no common clock, survives a reversed VT, and no vector group alters it. An end without infeed adds the drop that its unnoticed current could cause |
+
+Two open positions, or open breakers, need no voltage, and no longer wait 8 ms.
+
+**An open one reads closed, and the breaker beside it fails.** The near substation cannot know, so it no longer omits far breakers by its own position. It sends what it knows, and the far end decides.
+The change of voltage is useless there, because after 120 ms the reference holds the fault. A second byte carries the dip of the positive sequence instead. A dip only ever turns `position_unproven` into `isolated`, when
+a position reads open too, so a blown fuse alone omits nothing.
+
+Three more wrong answers showed while this was written:
+
+- A bolted fault stops the load of a radial line, so after 20 ms its disconnector read as unproven. That count now takes 1 s during a dip.
+- "The line is the end's only source of voltage" was taken from the absence of currents. An idle parallel line also fits that, so every other branch must now be open.
+- A far end in the failed breaker's own substation, as behind a transformer's disconnector, was never judged. It now is, by the same function.
+
+## A double busbar
+
+Figures are refusals among the 1,314 faults of `stations`, seeds 360000 to 360059, of which about 260 are of double busbars. No instrument fails, so each added refusal is pure cost.
+
+| Change, cumulative | Refused |
+|---|---|
+| None | 12 |
+| Refuse beside any closed bay without current, any selector that would be idle at an impedance ratio of 0.5 to 20, and any tie while a CT may be saturated | 43 |
+| An idle bay follows its inputs unless a transfer may have been missed; a tie is proven in any linear phase; ratios from 0.9 | 19 |
+| Ratios from 1.5, and the simulator's disconnectors have a third of a breaker's impedance | 11 |
+
+The last row changes the simulated currents of ties too, so it is no strict comparison.
+
+**An idle bay with both inputs wrong** is two failures, but a late position on both selectors is a natural pair. Reading both auxiliary contacts does not help: the GOOSE input already takes a contradictory double point as unknown, and these inputs are clean and wrong.
+What helps is that a transfer leaves a trace. While both selectors are closed they take at least a third of the coupler's load, so the busbars are unbalanced for that time. The monitor remembers that until an input changes, and raises an alarm.
+If the coupler has too little load to show it, the fault is refused.
+
+**A tie that has just opened.** Its current leaves the phasors within the circle whose diameter is its former value. A tie counts only once the healthy part's sum is outside that circle, or after a cycle is not zero.
+
+**A tie that reads open and carries nothing.** Kirchhoff's law around the loop gives its current from the bay's and the coupler's, with one unknown: the ratio of the coupler path's impedance to a selector's. Each phase of the load and
+of the fault allows an interval of that ratio, and the fault is refused if the intervals meet.
+
+With a ratio of 1 allowed, two equal circuits on alternate busbars were refused for as long as one was alone on its busbar, as in the example after one transfer. That state is common, and the ratio is not physical: a coupler's path
+contains a disconnector to each busbar. It occurred only because the simulator gave every switch the same impedance. A closed reading is still overruled only if ratios from 0.5 exclude it.
+
+Not chosen: tripping the busbar that is faulted under both explanations, and leaving the rest to a second window. It clears more than a refusal does, but its row would read `on_time` while the fault is still fed.
+
+## What remains
+
+- A selector whose input has failed closes under 30 ms before the fault, and carries none of the fault's current. The load then still shows no tie. Refusing by the fault's currents alone would refuse most faults, since all infeeds have nearly the same angle.
+- A coupler's path with under 1.5 times a selector's impedance, or a busbar long enough that other bays' currents matter, can hide a tie that reads open.
+- After a missed transfer, any later change of an input in that double busbar ends the suspicion.
