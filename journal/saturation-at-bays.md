@@ -34,7 +34,7 @@ A first version of the tie's proof distrusted every distorted CT. It gained four
 
 ## What stands in the way
 
-The 62 misses of those 3,298 faults, before the last changes. All but three follow another fault or a switching within 0.45 s.
+The 62 misses of those 3,298 faults, before the last changes, in approximate counts. Nearly all follow another fault or a switching within 0.45 s.
 
 | Kind | Faults | Why |
 |---|---|---|

@@ -60,6 +60,6 @@ Not chosen: tripping the busbar that is faulted under both explanations, and lea
 
 ## What remains
 
-- A selector whose input has failed closes under 30 ms before the fault, and carries none of the fault's current. The load then still shows no tie. Refusing by the fault's currents alone would refuse most faults, since all infeeds have nearly the same angle.
+- A selector whose input has failed closes under 30 ms before the fault, and carries none of the fault's current. The load then still shows no tie. Refusing by the fault's currents alone would refuse most faults, since all infeeds have nearly the same angle. `BusbarTieThatClosed2MsBeforeAndReadsOpen` is expected to fail.
 - A coupler's path with under 1.5 times a selector's impedance, or a busbar long enough that other bays' currents matter, can hide a tie that reads open.
 - After a missed transfer, any later change of an input in that double busbar ends the suspicion.

@@ -1,6 +1,7 @@
 #include <fmt/core.h>
 #include <boost/algorithm/string/replace.hpp>
 
+#include "support/expected_failure.hpp"
 #include "support/station_examples.hpp"
 #include "support/temporary_directory.hpp"
 #include "testbed/simulation/simulated_run.hpp"
@@ -184,6 +185,20 @@ TEST_F(BayFault, BusbarTieWithoutCurrentThatReadsOpen) {
   ASSERT_THAT(necessary_breakers, UnorderedElementsAre("CB1", "CB2", "CB3"));
   EXPECT_EQ(outcome, FaultOutcome::refused);
   EXPECT_THAT(violations, IsEmpty());
+}
+
+TEST_F(BayFault, BusbarTieThatClosed2MsBeforeAndReadsOpen) {
+  // As above, but CB4 feeds a passive load, which would show the tie within a cycle.
+  grid_path = get_station_example_path("double-busbar");
+  edit_grid("lines.csv", "BEL_N2,,400,115,3.2,37,520,30,110", "BEL_N2,,400,115,9.6,111,173,90,330");
+  edit_grid("buses.csv", "BEL230,Belmont,230,150,40", "BEL230,Belmont,230,30,0");
+  simulate_fault_after(
+      "{at_ms = 100, action = 'switch', state = 'open', name = 'BEL-EAS at BEL230'},"
+      "{at_ms = 100, action = 'switch', state = 'open', name = 'BEL-LIN at BEL230'},"
+      "{at_ms = 598, action = 'switch', state = 'closed', name = 'DS1B', position_delay_ms = 2000}",
+      "element_name = 'BEL400A', type = 'bc'");
+  expect_known_failure("a tie that has just closed, reads open and carries no fault current omits the other busbar",
+                       [&] { EXPECT_THAT(violations, IsEmpty()); });
 }
 
 TEST_F(BayFault, BusbarTieThatOpened10MsBeforeAndReadsClosed) {
