@@ -114,7 +114,11 @@ std::set<TerminalId> find_unrecorded_terminals(const AreaEvent& event) {
   const Tick start = event.fault.window.start;
   const TickInterval range{start - kRecordingLeadTime, start + kRecordingLagTime};
   std::set<TerminalId> terminals;
-  for (const ZoneTerminal& member : zone != nullptr ? zone->terminals : std::vector<ZoneTerminal>()) {
+  if (zone == nullptr) {
+    return terminals;
+  }
+  // A dead-station zone has only breakers.
+  for (const ZoneTerminal& member : zone->terminals.empty() ? zone->breakers : zone->terminals) {
     if (std::ssize(expand_recordings(event, member.terminal, range)) < (range.until - range.from).count()) {
       terminals.insert(member.terminal);
     }
