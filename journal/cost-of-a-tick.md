@@ -58,6 +58,22 @@ It polled every 0.25 ms for two reasons, and took 0.09 cores, on the holder's co
 at once. The master publishes the time of its heartbeat, so a poll every 1 ms dates a stall as well as before; once a poll sees no progress, it polls every 0.25 ms again.
 That takes 0.025 cores. A longer sleep would hide a stall of the host, which must not count as the master's. The revocation itself is unchanged, so the models are too.
 
+## Results
+
+The aim was missed. The gains above only paid for what the nodes have gained since 0.6.0, such as coded blocks, the interlock and the disturbance recorder.
+These are alternating runs on an idle VM, of 88 substations with bids every 2 ms. The figures are cores, from each thread's run time over 2 s.
+
+| | ca42e91 (0.6.0) | 8a9f8b8 |
+|---|---|---|
+| Idle, on four cores | 2.35, 2.39, 2.46 | 2.44, 2.73, 2.61 |
+| Its substations / emulator / masters / witnesses / watchdogs, median | 1.31 / 0.41 / 0.31 / 0.19 / 0.08 | 1.42 / 0.46 / 0.39 / 0.20 / 0.03 |
+| 20 faults a second, on seven cores | 5.86, 6.26, 6.11 | 5.60, 6.35, 6.14 |
+| The same parts | 3.09 / 1.13 / 1.07 / 0.32 / 0.10 | 3.17 / 0.99 / 1.16 / 0.32 / 0.03 |
+| On time there, of 66; the others were late | 64, 61, 60 | 58, 50, 49 |
+
+The last row is worse than 0.6.0's, and was not traced; those seven cores were 80 to 90% busy. On 32 cores, ca42e91 and 454cf6f both had all 66 on time in three runs.
+The whole grid does not start in real time on 32 cores. At 8a9f8b8, a run of 1,050 substations did not reach its scenario either.
+
 ## What stands in the way
 
 A storm's substation has no function of the program above 3%. Its time is 60% in the program, 18% in `sendmsg`, 12% in its wait and 4% in `recvmmsg`. The emulator spends 66% in

@@ -40,7 +40,17 @@ An idle 32-core VM, alternately. The second column has the changes of cost-of-a-
 | Elapsed, s | 28.1, 26.6, 22.7 | 8.7, 7.7, 19.0 |
 | User time, s | 27.9, 26.4, 22.4 | 37.0, 34.2, 47.5 |
 
-In the last run the VM's cores waited 46 s for the host's. A round ends only with its slowest task, so stolen time costs more than with one thread.
+A second comparison, after further features had been added to the nodes:
+
+| | ca42e91 (0.6.0) | 8a9f8b8 |
+|---|---|---|
+| Elapsed, s | 22.7, 24.0, 30.3 | 8.2, 9.1, 8.7 |
+| User time, s | 22.5, 23.8, 30.1 | 35.7, 39.1, 36.3 |
+| `storm.toml` without `delay_ms`, elapsed, s | 5.2, 4.0, 5.3 | 3.5, 3.6, 3.3 |
+
+TSan reported nothing for the demo's scenario on 40 substations and four threads.
+
+In the last run of 454cf6f the VM's cores waited 46 s for the host's. A round ends only with its slowest task, so stolen time costs more than with one thread.
 
 ## What stands in the way
 
@@ -48,4 +58,4 @@ In the last run the VM's cores waited 46 s for the host's. A round ends only wit
 - A scenario without `delay_ms` has paths of almost no delay, such as a master's to its own substation. Its rounds hold only
   the nodes that wake at one instant, as substations do on a tick, which leaves half of the work on one thread. The same holds for any scenario while a decision trigger is armed.
   More needs a lookahead for each pair of nodes.
-- Threads add about a third to the CPU time, so sweeps should use `--threads 1`.
+- The CPU time is about half more than 0.6.0's, partly from the threads, so sweeps should use `--threads 1`.
