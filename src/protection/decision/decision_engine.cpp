@@ -211,8 +211,7 @@ void DecisionEngine::update_zone(std::uint32_t zone_index, Tick tick, Timestamp 
   last_fault_tick_ = std::max(last_fault_tick_, zone.tracker.get_last_fault_tick());
   activities_[zone_index].is_unhealthy = zone.tracker.is_unhealthy();
   if (window && collect_evidence(zone, tick, evidence_)) {
-    listener_.on_decision(zone.config, *window, evidence_,
-                          std::min(received_at, find_evidence_time(zone, *window, tick)));
+    listener_.on_decision(zone.config, *window, evidence_, find_evidence_time(zone, *window, tick));
     // The time of the repeated refusal tells the history that this decision is of the same fault.
     if (const std::optional<Refusal> refusal = zone.reporter.take_continued_refusal()) {
       listener_.on_refusal(*refusal);
@@ -225,17 +224,23 @@ void DecisionEngine::update_zone(std::uint32_t zone_index, Tick tick, Timestamp 
 }
 
 Timestamp DecisionEngine::find_evidence_time(const Zone& zone, const Window& window, Tick tick) const {
-  const auto get_complete_time = [&](Tick record_tick) {
-    Timestamp time;
+  // Returns when each terminal had delivered one of these ticks.
+  const auto get_complete_time = [&](Tick first_tick, Tick last_tick) {
+    Timestamp complete_at;
     for (const std::uint32_t index : zone.terminal_indexes) {
-      time = std::max(time, store_.get_receive_time(index, record_tick));
+      Timestamp time = kNever;
+      for (Tick record_tick = first_tick; record_tick <= last_tick; record_tick += 1ms) {
+        time = std::min(time, store_.get_receive_time(index, record_tick));
+      }
+      complete_at = std::max(complete_at, time);
     }
-    return time;
+    return complete_at;
   };
-  Timestamp evidence_at = get_complete_time(tick);
+  // After reordering, a later tick may have been complete first, with a record that is deferred or skipped.
+  Timestamp evidence_at = get_complete_time(tick, std::clamp(zone.newest_tick, tick, tick + kMaxCompleteTickGap));
   for (Tick earlier = tick - 1ms;
        earlier >= std::max(window.start, tick - kMaxCompleteTickGap) && !is_complete(zone, earlier); earlier -= 1ms) {
-    evidence_at = std::min(evidence_at, get_complete_time(earlier));
+    evidence_at = std::min(evidence_at, get_complete_time(earlier, earlier));
   }
   return evidence_at;
 }

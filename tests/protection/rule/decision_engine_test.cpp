@@ -146,6 +146,19 @@ TEST_F(DecisionEngineTest, SkippedRecordsDoNotRestartTheDeadline) {
   EXPECT_EQ(last_evidence_at, window.start + 2500us);
 }
 
+TEST_F(DecisionEngineTest, DeferredFrameCountsTheDeadlineFromTheFirstTickToArrive) {
+  run_engine(10ms);
+  const Timestamp first_arrival = apply_line_fault().start + 12ms;
+  const auto ticks = model.advance_time(10ms);
+  deliver_frame(ticks.back(), 1, NodeId{1}, first_arrival);
+  for (const LineRecords& records : ticks) {
+    deliver_frame(records, 1, NodeId{1}, first_arrival + 1ms);
+    deliver_frame(records, 0, NodeId{0}, first_arrival - 1ms);
+  }
+  ASSERT_THAT(decisions, SizeIs(1));
+  EXPECT_EQ(last_evidence_at, first_arrival);
+}
+
 class LastResortTest : public DecisionEngineTest {
  protected:
   /// Raises each of `conductances_pu` to `final_pu` too slowly to disturb a terminal.
