@@ -1,18 +1,21 @@
 #pragma once
 
 #include "common/core/idle_ticks.hpp"
+#include "common/core/reporting_threshold.hpp"
 #include "common/wire/datagram.hpp"
 #include "common/wire/frame_decoder.hpp"
 
 namespace wabp {
 
-/// Returns the ticks to evaluate of a frame that has waited for `delay`: all of them, then every second, fourth or
-/// eighth, and at last only the idle ticks. They are the same for each substation, so a zone's records stay complete.
-/// The others count as lost. See journal/master-load.md.
+/// Returns the ticks to evaluate of a frame while frames wait for `delay`: all of them, then every second, fourth or
+/// eighth, then the idle ticks, and at last every third of those. They are the same for each substation, so a zone's
+/// records stay complete. The others count as lost. See journal/master-load.md.
 inline TickMask select_ticks(Tick frame_tick, Duration delay) {
   constexpr Duration kDelayPerStrideTick = 500us;
   // A longer gap can hide a fault's current.
   constexpr std::uint64_t kMaxStride = 8;
+  // Just below FrameScheduler::kMaxDeferral. Two of three periodic blocks are then not decoded.
+  constexpr Duration kMinDelayForFewestTicks = 14ms;
   const std::uint64_t stride =
       std::bit_floor(static_cast<std::uint64_t>(std::max(delay, Duration{}) / kDelayPerStrideTick));
   if (stride <= 1) {
@@ -25,7 +28,9 @@ inline TickMask select_ticks(Tick frame_tick, Duration delay) {
   }
   for (Tick tick = get_next_idle_tick(frame_tick - 1ms * int{kMaxFrameTickCount}); tick <= frame_tick;
        tick = get_next_idle_tick(tick)) {
-    ticks |= TickMask{1} << (frame_tick - tick).count();
+    if (delay < kMinDelayForFewestTicks || tick == get_idle_voltage_tick(tick)) {
+      ticks |= TickMask{1} << (frame_tick - tick).count();
+    }
   }
   return ticks;
 }

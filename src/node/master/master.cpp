@@ -217,7 +217,8 @@ bool Master::detect_urgency(NodeId source, const Frame& frame) {
 
 std::size_t Master::evaluate_frame(std::size_t link_index, const Frame& frame, Timestamp received_at) {
   const NodeId source = links_.get_substation(link_index);
-  const TickMask common_ticks = frame.is_urgent ? kAllTicks : select_ticks(frame.tick, now_ - received_at);
+  const Timestamp waiting_since = std::min(received_at, frame_scheduler_.get_oldest_receive_time());
+  const TickMask common_ticks = frame.is_urgent ? kAllTicks : select_ticks(frame.tick, now_ - waiting_since);
   StaticVector<TickMask, kMaxFrameBlocks> selections;
   std::size_t decoded_count = 0;
   for (const RecordBlock& block : frame.blocks) {
@@ -240,7 +241,8 @@ std::size_t Master::evaluate_frame(std::size_t link_index, const Frame& frame, T
   const auto on_records = [&](Tick tick, std::span<const TaggedRecord> records) {
     work_.evaluated_record_count += records.size();
     engine_.on_records(source, tick, records, received_at);
-    if (is_plausible_tick(tick, received_at)) {
+    // A run of frames claims that its ticks were examined.
+    if (is_plausible_tick(tick, received_at) && (!records.empty() || common_ticks == kAllTicks)) {
       frame_count_ += links_.on_records(link_index, tick, records, received_at) ? 1 : 0;
       trace_recorder_.add_records(source, tick, records);
     }
@@ -321,7 +323,7 @@ void Master::on_timer(const ClockReading& clock, Timestamp drained_until) {
                       clock_monitor_.is_good() && now_ - drained_until <= kMaxBacklog && !orders_.is_catching_up(now_));
   frame_scheduler_.finish_iteration(now_ - drained_until > kMaxBacklogForDeferredFrames);
   const Timestamp evaluated_until = std::min(drained_until, frame_scheduler_.get_oldest_receive_time());
-  dispatcher_.on_timer(now_, drained_until);
+  dispatcher_.on_timer(now_, evaluated_until);
   process_refusals(evaluated_until);
   coverage_.on_timer(clock, reported_until_, engine_.get_last_disturbance_tick(),
                      clock_monitor_.is_approximately_right(), authority_);

@@ -146,14 +146,15 @@ void DecisionEngine::prefetch_records(TerminalId terminal, Tick tick, std::uint3
 void DecisionEngine::mark_urgent(NodeId source, TerminalId terminal, Tick tick) {
   const std::optional<std::uint32_t> index = store_.find_index(terminal, source);
   if (index && terminal_zones_[*index].branch < zones_.size()) {
-    activities_[terminal_zones_[*index].branch].urgent_until = tick + kUrgencyHoldTime;
+    Tick& urgent_until = activities_[terminal_zones_[*index].branch].urgent_until;
+    urgent_until = std::max(urgent_until, tick + kUrgencyHoldTime);
   }
 }
 
 bool DecisionEngine::is_urgent(TerminalId terminal, Tick tick) const {
   const std::optional<std::uint32_t> index = store_.find_index(terminal);
   const ZoneActivity& activity = index ? activities_[terminal_zones_[*index].branch] : activities_.back();
-  return activity.is_unhealthy || tick <= activity.urgent_until;
+  return activity.may_trip_soon || tick <= activity.urgent_until;
 }
 
 void DecisionEngine::report_gap(std::uint32_t terminal_index, Tick previous_tick, Tick tick,
@@ -209,9 +210,11 @@ void DecisionEngine::update_zone(std::uint32_t zone_index, Tick tick, Timestamp 
   }
   const std::optional<Window> window = zone.tracker.on_records(tick, as_span(records), received_at);
   last_fault_tick_ = std::max(last_fault_tick_, zone.tracker.get_last_fault_tick());
-  activities_[zone_index].is_unhealthy = zone.tracker.is_unhealthy();
+  activities_[zone_index].may_trip_soon = zone.tracker.may_trip_soon();
   if (window && collect_evidence(zone, tick, evidence_)) {
     listener_.on_decision(zone.config, *window, evidence_, find_evidence_time(zone, *window, tick));
+    // Later commands may need to prove the persistence.
+    activities_[zone_index].urgent_until = to_tick(tick + timing_.command_deadline);
     // The time of the repeated refusal tells the history that this decision is of the same fault.
     if (const std::optional<Refusal> refusal = zone.reporter.take_continued_refusal()) {
       listener_.on_refusal(*refusal);

@@ -60,7 +60,8 @@ class DecisionEngine {
 
   /// Notes that `source` has sent the record of `terminal` at `tick` as urgent, so those of the other ends are too.
   void mark_urgent(NodeId source, TerminalId terminal, Tick tick);
-  /// Returns whether the records of `terminal` from `tick` on may decide its branch, which is marked or not healthy.
+  /// Returns whether the records of `terminal` from `tick` on may decide its branch, which is marked, may trip soon or
+  /// is being commanded.
   bool is_urgent(TerminalId terminal, Tick tick) const;
 
   /// Reports refusals. Every record received before `drained_until` has been passed to on_records(). Call it at least
@@ -165,7 +166,7 @@ class DecisionEngine {
     Tick active_until;
     Tick urgent_until;
     bool is_selected = false;
-    bool is_unhealthy = false;
+    bool may_trip_soon = false;
   };
 
   void add_zone(const ZoneConfig& zone, const WindowTracker& tracker);

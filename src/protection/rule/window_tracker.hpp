@@ -48,8 +48,10 @@ class WindowTracker {
   /// Returns whether a trip or a refusal reports a fault that was present at `tick` or later.
   bool has_report_after(Tick tick) const;
   bool has_standing_differential() const { return standing_differential_.impairs_zone(); }
-  /// Returns whether usable records have not been healthy since the zone was last known to be fault-free.
-  bool is_unhealthy() const { return first_unhealthy_tick_ != Tick::max(); }
+  /// Returns whether usable records have been unhealthy since the zone was last fault-free, and none has tripped.
+  bool may_trip_soon() const {
+    return first_unhealthy_tick_ != Tick::max() && last_fault_tick_ < first_unhealthy_tick_;
+  }
   bool has_candidate() const { return candidate_.has_value(); }
 
   // These five require has_candidate().

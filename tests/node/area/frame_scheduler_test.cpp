@@ -96,22 +96,23 @@ TEST_F(FrameSchedulerTest, EvaluatesEachFrameOnceAndInItsSubstationsOrderWhenThe
   EXPECT_EQ(evaluated_frames, expected_frames);
 }
 
-TEST(SelectTicksTest, KeepsFewerTicksAsTheDelayGrowsAndAlwaysTheIdleOnes) {
+TEST(SelectTicksTest, KeepsFewerTicksAsTheDelayGrows) {
   const auto list_ticks = [](Duration delay) {
-    const Tick frame_tick{1000s + 40ms};
+    const Tick frame_tick{1000s + 60ms};
     std::vector<int> ticks;
     for (int age = kMaxFrameTickCount; age-- > 0;) {
       if ((select_ticks(frame_tick, delay) >> age & 1U) != 0) {
-        ticks.push_back(40 - age);
+        ticks.push_back(60 - age);
       }
     }
     return ticks;
   };
   EXPECT_THAT(list_ticks(-1s), testing::SizeIs(kMaxFrameTickCount));
   EXPECT_THAT(list_ticks(900us), testing::SizeIs(kMaxFrameTickCount));
-  EXPECT_THAT(list_ticks(3ms), testing::ElementsAre(12, 16, 17, 20, 24, 28, 32, 34, 36, 40));
-  EXPECT_THAT(list_ticks(7ms), testing::ElementsAre(16, 17, 24, 32, 34, 40));
-  EXPECT_THAT(list_ticks(1h), testing::ElementsAre(17, 34));
+  EXPECT_THAT(list_ticks(3ms), testing::ElementsAre(32, 34, 36, 40, 44, 48, 50, 52, 56, 60));
+  EXPECT_THAT(list_ticks(7ms), testing::ElementsAre(32, 34, 40, 48, 50, 56));
+  EXPECT_THAT(list_ticks(13ms), testing::ElementsAre(34, 50));
+  EXPECT_THAT(list_ticks(1h), testing::ElementsAre(50));
 }
 
 }  // namespace

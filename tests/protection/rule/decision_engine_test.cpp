@@ -116,7 +116,7 @@ TEST_F(DecisionEngineTest, TakesTheLatestReceiveTimeIfRecordsAreEvaluatedOutOfOr
   EXPECT_EQ(last_evidence_at, last_evidence.tick + 2500us);
 }
 
-TEST_F(DecisionEngineTest, BothEndsAreUrgentAfterOneIsMarkedAndWhileTheBranchIsUnhealthy) {
+TEST_F(DecisionEngineTest, BothEndsAreUrgentAfterOneIsMarkedAndWhileTheBranchIsCommanded) {
   const auto& ends = model.get_config().zones[0].terminals;
   run_engine(10ms);
   const Tick tick = model.get_next_tick();
@@ -128,8 +128,7 @@ TEST_F(DecisionEngineTest, BothEndsAreUrgentAfterOneIsMarkedAndWhileTheBranchIsU
   apply_line_fault();
   run_engine(10ms);
   EXPECT_TRUE(engine.is_urgent(ends[1].terminal, model.get_next_tick()));
-  model.state.line_fault_pu = {};
-  run_engine(50ms);
+  run_engine(20ms);
   EXPECT_FALSE(engine.is_urgent(ends[1].terminal, model.get_next_tick()));
 }
 
