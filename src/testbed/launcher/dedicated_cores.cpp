@@ -11,7 +11,7 @@ constexpr std::size_t kPreferredSharedCoreCount = 4;
 /// The nodes of areas without faults that one further shared core carries.
 constexpr std::size_t kIdleNodesPerCore = 80;
 /// The substations of one core wake on the same tick, and each delays the next by 15 to 30 us.
-constexpr std::size_t kPreferredSubstationsPerCore = 10;
+constexpr std::size_t kPreferredSubstationsPerCore = 7;
 constexpr std::size_t kMaxSubstationsPerCore = 23;
 constexpr std::size_t kWitnessLoadInSubstations = 4;
 /// The broadcasts of a handover occupy two threads.
