@@ -415,6 +415,11 @@ void validate_config(const SubstationDaemonConfig& config, const toml::table& do
   const TomlLocation location = TomlLocation(document)["substation"];
   location["frequency_hz"].check_condition(substation.frequency_hz > 0, "must be positive");
   validate_signs(substation.measurement, location["measurement"]);
+  // A shorter time would end the lockout before the tripped breaker has opened.
+  constexpr Duration kMinLockoutReset = 200ms;
+  location["measurement"]["lockout_reset_ms"].check_condition(
+      substation.measurement.lockout_reset.value_or(kMinLockoutReset) >= kMinLockoutReset, "expected at least {}",
+      to_milliseconds(kMinLockoutReset));
   location["areas"].check_condition(!substation.areas.empty(), "expected at least the substation's own area");
   const auto areas = location["areas"].collect_unique_ids(substation.areas);
   NodeSet masters;

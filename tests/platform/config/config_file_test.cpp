@@ -115,6 +115,16 @@ TEST_F(ConfigFile, MalformedAddressIsRejectedWithItsLine) {
   }
 }
 
+TEST_F(ConfigFile, LockoutResetMustOutlastTheOpeningOfABreaker) {
+  SubstationDaemonConfig config = make_substation_example();
+  config.substation.measurement.lockout_reset = 200ms;
+  write_config_file(file, config);
+  EXPECT_EQ(read_substation_config(file).substation.measurement.lockout_reset, 200ms);
+  config.substation.measurement.lockout_reset = 199ms;
+  write_config_file(file, config);
+  EXPECT_THAT([&] { read_substation_config(file); }, throws_input_error("lockout_reset_ms = 199"));
+}
+
 TEST_F(ConfigFile, FormerAreaWithoutARevisionIsRejected) {
   EXPECT_NO_THROW(read_edited_example("settings =", "former_areas = [{ area = 1, until_revision = 1 }]\nsettings ="));
   EXPECT_THAT([&] { read_edited_example("settings =", "former_areas = [{ area = 1 }]\nsettings ="); },
