@@ -116,10 +116,27 @@ std::optional<int> compare_currents(ZoneRecords records, std::size_t index) {
              : std::nullopt;
 }
 
+/// Returns whether the voltages at checkpoint `index` have turned against each other with an overcurrent, by more than
+/// any drift since an older checkpoint. A bolted fault reverses the voltage that the nearer end computes behind it.
+bool is_reversed_by_fault(ZoneRecords records, std::size_t index, AngleRange range) {
+  if (std::ranges::none_of(records,
+                           [index](const auto* record) { return record->checkpoints[index].has_overcurrent(); })) {
+    return false;
+  }
+  for (std::size_t older_index = index + 1; older_index < count_checkpoints(records); ++older_index) {
+    if (const std::optional<AngleRange> older = compare_voltages(records, older_index);
+        older && range.lower > older->upper + kMaxSuddenRotation) {
+      return true;
+    }
+  }
+  return false;
+}
+
 /// A fault moves the ends' voltage angles apart too, but its currents do not sum to zero under the same rotations.
 bool is_checkpoint_misaligned(ZoneRecords records, std::size_t index, int frequency_hz) {
   const std::optional<AngleRange> range = compare_voltages(records, index);
-  if (!range || to_time(range->lower, frequency_hz) <= kMaxMisalignment) {
+  if (!range || to_time(range->lower, frequency_hz) <= kMaxMisalignment ||
+      is_reversed_by_fault(records, index, *range)) {
     return false;
   }
   BranchCurrents currents;

@@ -162,23 +162,6 @@ event = [{{at_ms = 600, action = "fault", element = "radial_line", type = "abc",
                        [&] { EXPECT_EQ(outcome, FaultOutcome::on_time); });
 }
 
-TEST(KnownMisses, CloseInFaultIsRefusedAsMisalignedWithATripDelay) {
-  const std::string scenario = R"(
-seed = 9
-duration_ms = 4000
-grid.substations = 8
-event = [{at_ms = 200, action = "fault", type = "abc", position = 0.086, local_clear_ms = 120, reclose_after_ms = 100, repeat = 10, every_ms = 400}]
-)";
-  EXPECT_EQ(simulate_checked_scenario(scenario).count_outcomes(FaultOutcome::on_time), 10);
-  const SimulatedRun run = simulate_checked_scenario(scenario, 40ms);
-  EXPECT_GE(run.count_outcomes(FaultOutcome::on_time), 9);
-  for (const FaultReport& fault : run.report.faults) {
-    EXPECT_TRUE(fault.outcome == FaultOutcome::on_time || fault.refusal_reason == RefusalReason::misaligned);
-  }
-  expect_known_failure("close-in fault with a trip delay",
-                       [&] { EXPECT_EQ(run.count_outcomes(FaultOutcome::on_time), 10); });
-}
-
 TEST(KnownMisses, FaultIsRefusedBesideAFailedVt) {
   constexpr std::string_view kScenario = R"(
 seed = 77100

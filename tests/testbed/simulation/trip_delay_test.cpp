@@ -148,5 +148,20 @@ event = [{at_ms = 0, action = "storm", count = 20, duration_ms = 1500, local_cle
   }
 }
 
+TEST(DelayedLine, BoltedCloseInFaultIsNotReadAsMisaligned) {
+  const std::string text = R"(
+seed = 9
+duration_ms = 4000
+grid.substations = 8
+protection.trip_delay_ms = 40
+event = [{at_ms = 200, action = "fault", type = "abc", position = 0.086, local_clear_ms = 120, reclose_after_ms = 100, repeat = 10, every_ms = 400}]
+)";
+  const Scenario scenario = parse_scenario(text, "close_in.toml");
+  SimulatedRun run{.record = simulate_scenario(scenario, make_plan(scenario)).record};
+  run.report = check_run(run.record);
+  EXPECT_THAT(run.report.violations, testing::IsEmpty());
+  EXPECT_EQ(run.count_outcomes(FaultOutcome::on_time), 10);
+}
+
 }  // namespace
 }  // namespace wabp
