@@ -100,6 +100,13 @@ const RefusalEntry* RefusalIndex::select_refusal(const Refusals& refusals, const
     return entry.second->refusal.reason == RefusalReason::cleared_by_main &&
            entry.first >= demand.span.from - kCheckpointInterval;
   };
+  // A trip delay lengthens a refused window. An earlier clearance says nothing about this fault.
+  const Timestamp earliest_start = demand.span.from - area.timing.window_length;
+  const auto is_earlier_report = [&](const Refusals::value_type& entry) {
+    const Refusal& refusal = entry.second->refusal;
+    return refusal.window.zone == demand.zone && refusal.reason != RefusalReason::cleared_by_main &&
+           is_report(*entry.second);
+  };
   // The cause is in a refusal of the fault's beginning. Later windows, and nodes that started during the fault, see
   // only its remaining currents.
   const auto rank_refusal = [&](const Refusals::value_type& entry) {
@@ -110,10 +117,15 @@ const RefusalEntry* RefusalIndex::select_refusal(const Refusals& refusals, const
                       is_master(area, entry.second->reporter));
   };
   const auto end = refusals.upper_bound(demand.span.until + kFilterMemory);
-  const auto best =
-      std::max_element(refusals.upper_bound(demand.span.from - area.timing.window_length), end,
-                       [&](const auto& left, const auto& right) { return rank_refusal(left) < rank_refusal(right); });
-  return best != end && is_report(*best->second) ? best->second : nullptr;
+  const auto begin = refusals.upper_bound(earliest_start);
+  const auto best = std::max_element(
+      begin, end, [&](const auto& left, const auto& right) { return rank_refusal(left) < rank_refusal(right); });
+  if (best != end && is_report(*best->second)) {
+    return best->second;
+  }
+  const Duration trip_delay = analysis_.get_zone(demand.zone).settings.trip_delay;
+  const auto earlier = std::find_if(refusals.upper_bound(earliest_start - trip_delay), begin, is_earlier_report);
+  return earlier != begin ? earlier->second : nullptr;
 }
 
 const RefusalEntry* RefusalIndex::find_refusal(const Demand& demand,

@@ -79,6 +79,23 @@ TEST_F(Reports, ClearanceByMainProtectionIsNoMissAndMustPrecedeTheTripDelay) {
   expect_violation(Promise::p4, "outlasted the trip delay");
 }
 
+TEST_F(Reports, RefusedWindowCoversAFaultUntilItsTripDelayHasPassedToo) {
+  add_leader_term();
+  record.description->topology.zones[0].settings.trip_delay = 100ms;
+  add_event(InjectedAction::cut, kMiddle, kInception - 150ms);
+  const auto entries = logs[kPrimary].entries;
+  const auto add_earlier_refusal = [&](std::chrono::milliseconds lead, RefusalReason reason) {
+    logs[kPrimary].entries = entries;
+    add_refusal(kPrimary, {{kWestLine, 1, kWindow.start - lead}, reason}, kInception + 60ms);
+  };
+  add_earlier_refusal(150ms, RefusalReason::missing_frames);
+  EXPECT_EQ(expect_no_violation({}).faults.at(0).outcome, FaultOutcome::refused);
+  add_earlier_refusal(150ms, RefusalReason::cleared_by_main);
+  expect_violation(Promise::p4, "neither decided nor refused");
+  add_earlier_refusal(200ms, RefusalReason::missing_frames);
+  expect_violation(Promise::p4, "neither decided nor refused");
+}
+
 TEST_F(Reports, TripWithinTheTripDelayIsAViolation) {
   add_leader_term();
   add_trip();
