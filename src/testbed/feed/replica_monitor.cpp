@@ -90,7 +90,8 @@ void ReplicaMonitor::check_replica(AreaId area, Timestamp now) {
     if (const std::optional<std::size_t> outage_index = std::exchange(replica.outage_index, std::nullopt)) {
       outages_[*outage_index].until = now;
     }
-  } else if (const Duration lag = due_horizon - replica.checkpoint; lag > kMaxLag) {
+  } else if (const Duration lag = due_horizon - replica.checkpoint;
+             lag > (settings_.is_distributed ? kMinDistributedStall : kMaxLag)) {
     if (!replica.outage_index) {
       replica.outage_index = outages_.size();
       outages_.push_back({area, replica.checkpoint - settings_.lookahead});

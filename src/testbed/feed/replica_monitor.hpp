@@ -27,6 +27,8 @@ class ReplicaMonitor {
  public:
   /// With a larger lag, the substations are about to report bad quality.
   static constexpr Duration kMaxLag = 200ms;
+  /// Between machines, the network's delay adds to the lag.
+  static constexpr Duration kMinDistributedStall = 100ms;
 
   /// `plan` must outlive the monitor.
   ReplicaMonitor(const Plan& plan, const FeedSettings& settings);

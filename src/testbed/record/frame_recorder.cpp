@@ -20,7 +20,9 @@ void FrameRecorder::record_frame(const DatagramObservation& datagram, const Data
   }
   history->latest_sent_at = datagram.sent_at;
   history->has_epoch = frame.epoch != Epoch{};
-  const Duration clock_offset = header.sent_at - datagram.sent_at;
+  // A stall between a sender's reading of its clock and the send looks like an offset too.
+  history->has_stepped_back |= std::exchange(history->latest_stated_time, header.sent_at) > header.sent_at + 1ms;
+  const auto clock_offset = history->has_stepped_back ? std::optional(header.sent_at - datagram.sent_at) : std::nullopt;
   Tick first_tick = frame.tick;
   for (const RecordBlock& block : frame.blocks) {
     TerminalHistory& terminal = history->terminals[block.terminal];

@@ -34,6 +34,9 @@ class FrameRecorder {
     DeliveryHistory deliveries;
     boost::unordered_flat_map<TerminalId, TerminalHistory> terminals;
     Timestamp latest_sent_at;
+    /// On the sender's clock.
+    Timestamp latest_stated_time;
+    bool has_stepped_back = false;
     bool has_epoch = false;
 
     /// Returns false for a terminal that a grid change has removed.

@@ -49,14 +49,14 @@ void HeartbeatMonitor::receive_heartbeat(const ReceivedDatagram& datagram, std::
   const auto heartbeat = decoder.read_value<HostHeartbeat>();
   const auto entry = peers_.find(heartbeat.host_index);
   if (!decoder.is_valid() || heartbeat.run_id != run_id_ || entry == peers_.end() ||
-      datagram.received_at - heartbeat.sent_at > kMaxDelay) {
+      datagram.received_at - heartbeat.sent_at > kMinSilence) {
     return;
   }
   Peer& peer = entry->second;
   if (std::exchange(peer.is_silent, false) || datagram.received_at - peer.heard_at > kMinSilence) {
     silences.push_back({heartbeat.host_index, peer.heard_at, datagram.received_at});
   }
-  peer.heard_at = datagram.received_at;
+  peer.heard_at = std::min(heartbeat.sent_at, datagram.received_at);
 }
 
 }  // namespace wabp

@@ -12,10 +12,9 @@ namespace wabp {
 class HeartbeatMonitor {
  public:
   static constexpr Duration kInterval = 50ms;
-  /// A shorter silence is no outage.
-  static constexpr Duration kMinSilence = 200ms;
-  /// A slower heartbeat counts as lost, so that an outage lasts until the network's queues have drained.
-  static constexpr Duration kMaxDelay = 100ms;
+  /// An outage lasts while the latest heartbeat was sent longer ago than this, so it includes the draining of queues.
+  /// With ReplicaMonitor::kMinDistributedStall, less cannot exhaust the feed's lookahead and timeout.
+  static constexpr Duration kMinSilence = 140ms;
 
   /// `peers` holds the other monitors' addresses by their hosts' indices.
   HeartbeatMonitor(std::uint64_t run_id, std::uint32_t host_index, const SocketAddress& bind_address,
@@ -27,6 +26,7 @@ class HeartbeatMonitor {
  private:
   struct Peer {
     SocketAddress address;
+    /// When the latest heartbeat was sent.
     Timestamp heard_at;
     bool is_silent = false;
   };

@@ -19,7 +19,7 @@ Timestamp find_silence_end(Duration age) {
 TEST(HeartbeatMonitor, DelayedHeartbeatEndsNoSilence) {
   // The negative age keeps a stall of this host from delaying the heartbeat.
   EXPECT_NE(find_silence_end(-1min), kNever);
-  EXPECT_EQ(find_silence_end(HeartbeatMonitor::kMaxDelay + 1ms), kNever);
+  EXPECT_EQ(find_silence_end(HeartbeatMonitor::kMinSilence + 1ms), kNever);
 }
 
 }  // namespace

@@ -69,6 +69,17 @@ TEST(TrafficRecorder, KeepsTheFirstDeliveryOfAFrameThatIsSentAgainAfterABackward
   EXPECT_THAT(network.recorder.take_record().frame_traces.at(0).delivery_offsets_us, ElementsAre(kPathDelay / 1us));
 }
 
+TEST(TrafficRecorder, KeepsTheFirstDeliveryOfAFrameWhoseCopyAStallDelayed) {
+  RecordedNetwork network;
+  network.send_message(kWest, kPrimary, Frame{.tick = kStart}, kStart);
+  network.clock_offset = -79ms;
+  network.send_message(kWest, kPrimary, Frame{.tick = kStart}, kStart + 80ms);
+  network.send_message(kWest, kPrimary,
+                       Acknowledgement{{kWestLine, 1, kStart}, {.substation = kWest, .time = kStart + 80ms}},
+                       kStart + 80ms);
+  EXPECT_THAT(network.recorder.take_record().frame_traces.at(0).delivery_offsets_us, ElementsAre(kPathDelay / 1us));
+}
+
 TEST(TrafficRecorder, TracesOnlyTheFramesOfAcknowledgedWindowsAndCountsRepeatsOnce) {
   RecordedNetwork network;
   network.send_message(kWest, kPrimary, Frame{.tick = kStart}, kStart);

@@ -44,7 +44,7 @@ struct RecordedNetwork {
                     const InjectedConditions& conditions = {.delay = kPathDelay}) {
     std::array<std::uint8_t, kMaxDatagramSize> bytes{};
     Encoder encoder(bytes);
-    encoder.write(DatagramHeader{.sender = source, .receiver = destination, .sent_at = sent_at});
+    encoder.write(DatagramHeader{.sender = source, .receiver = destination, .sent_at = sent_at + clock_offset});
     encoder.write(message);
     recorder.record_datagram({source, ByteSpan(bytes).first(encoder.get_size() + kMacSize), sent_at,
                               conditions.is_cut ? std::nullopt : std::optional(sent_at + conditions.delay),
@@ -65,6 +65,8 @@ struct RecordedNetwork {
     send_message(master, kWest, Bid{.epoch = epoch, .holds_authority = true, .held_until = until}, from);
   }
 
+  /// Of every sender.
+  Duration clock_offset{};
   Topology topology = make_test_topology();
   TrafficRecorder recorder{topology};
 };
