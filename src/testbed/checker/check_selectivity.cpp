@@ -19,10 +19,11 @@ void report_late_signals(const RunAnalysis& analysis, std::span<const LateTripSi
   }
   const TripSignal slowest =
       std::ranges::max(late_signals, {}, [](const LateTripSignal& late) { return late.signal.get_delay(); }).signal;
-  report.invalid_reasons.push_back(fmt::format(
-      "the testbed delayed {} trip signal(s) by up to {:.0f} ms ({} at {}), so their breakers seemed to have failed",
-      late_signals.size(), to_milliseconds(slowest.get_delay()), analysis.get_terminal_name(slowest.breaker),
-      analysis.format_time(slowest.sent_at)));
+  select_delay_findings(analysis, report)
+      .push_back(fmt::format("the testbed delayed {} trip signal(s) by up to {:.0f} ms ({} at {}), so their breakers "
+                             "seemed to have failed",
+                             late_signals.size(), to_milliseconds(slowest.get_delay()),
+                             analysis.get_terminal_name(slowest.breaker), analysis.format_time(slowest.sent_at)));
 }
 
 /// Returns whether `window` is the breaker-failure stage that `late` demanded of a correct substation.
@@ -52,7 +53,7 @@ void check_healthy_zone(const RunAnalysis& analysis, const IndexedWindow& window
     report.notes.push_back(detail + "; an outage of the testbed had held back its trip signal");
   } else if (std::ranges::any_of(late_signals,
                                  [&](const auto& late) { return is_caused_by(analysis, window.first, late); })) {
-    report.invalid_reasons.push_back(detail + "; the testbed had delayed its trip signal");
+    select_delay_findings(analysis, report).push_back(detail + "; the testbed had delayed its trip signal");
   } else {
     report.violations.push_back({Promise::p6, detail});
   }

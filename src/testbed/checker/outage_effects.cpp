@@ -10,7 +10,7 @@ namespace {
 
 /// On one machine a stall of the feed is an overload, which makes the run invalid.
 bool has_feed_outage(const RunFacts& facts, NodeId substation, TimeSpan span) {
-  return !facts.record.failures.hosts.empty() && facts.get_timeline(substation).is_feed_stalled(span);
+  return is_on_several_machines(facts) && facts.get_timeline(substation).is_feed_stalled(span);
 }
 
 /// Returns whether `master` ran throughout `span`, and heard every substation of the zone during `demand`.

@@ -7,6 +7,14 @@
 
 namespace wabp {
 
+inline bool is_on_several_machines(const RunFacts& facts) { return !facts.record.failures.hosts.empty(); }
+
+/// Returns the list for what a late trip signal caused. Between machines the real network has delayed it, which leaves
+/// the run valid. On one machine the testbed was overloaded.
+inline std::vector<std::string>& select_delay_findings(const RunFacts& facts, Report& report) {
+  return is_on_several_machines(facts) ? report.notes : report.invalid_reasons;
+}
+
 /// Returns why the record cannot show whether `demand` really had `outcome`; empty if it can.
 std::string find_unobserved_cause(const RunAnalysis& analysis, const Demand& demand, FaultOutcome outcome);
 

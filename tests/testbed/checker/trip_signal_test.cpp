@@ -39,6 +39,20 @@ TEST_F(TripSignals, LongDelayMakesTheRunInvalidAndListsItsBreakerFailureStage) {
                                                            testing::HasSubstr("that breaker had not failed")));
 }
 
+TEST_F(TripSignals, LongDelayBetweenMachinesIsANoteAndExplainsOnlyItsOwnStage) {
+  record.failures.hosts = {{.name = "west"}, {.name = "east"}};
+  delay_signal(TerminalId{1}, 200ms);
+  add_trip(kBreakerFailureTrip);
+  const Report report = check_record();
+  EXPECT_EQ(get_exit_status(report), 0);
+  EXPECT_THAT(report.notes, testing::Contains(testing::HasSubstr("that breaker had not failed")));
+  ScriptedTrip early_trip = kBreakerFailureTrip;
+  early_trip.decision.window.start -= 30ms;
+  early_trip.evidence_tick -= 30ms;
+  add_trip(early_trip);
+  EXPECT_THAT(check_record().violations, testing::Contains(testing::Field(&Violation::promise, Promise::p6)));
+}
+
 TEST_F(TripSignals, DelayOfAnotherBreakerDoesNotExplainABreakerFailureStage) {
   delay_signal(TerminalId{0}, 400ms);
   add_trip(kBreakerFailureTrip);
