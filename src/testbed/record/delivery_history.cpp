@@ -12,8 +12,7 @@ std::int64_t get_delivery_offset_us(Tick tick, const std::optional<Timestamp>& d
 
 }  // namespace
 
-bool DeliveryHistory::add_datagram(Tick tick, const DatagramObservation& datagram,
-                                   std::optional<Duration> sender_clock_offset) {
+bool DeliveryHistory::add_datagram(Tick tick, const DatagramObservation& datagram, Duration sender_clock_offset) {
   Slot& slot = slots_[get_index(tick)];
   if (slot.tick > tick) {
     displaced_offsets_us_[slot.tick] = slot.offset_us;
@@ -23,10 +22,8 @@ bool DeliveryHistory::add_datagram(Tick tick, const DatagramObservation& datagra
     slot = {tick, displaced->second};
   }
   // A substation that restarts after a backward clock step measures a tick again.
-  const bool is_measured_again =
-      sender_clock_offset &&
-      slot.offset_us < get_delivery_offset_us(tick, tick - *sender_clock_offset - FrameTrace::kMaxTickLead);
-  if (slot.tick != tick || is_measured_again) {
+  const Timestamp measured_at = tick - sender_clock_offset;
+  if (slot.tick != tick || slot.offset_us < get_delivery_offset_us(tick, measured_at - FrameTrace::kMaxTickLead)) {
     slot = {tick, FrameTrace::kDropped};
   }
   const bool is_first_delivery = datagram.delivered_at && slot.offset_us == FrameTrace::kDropped;

@@ -12,9 +12,8 @@ class DeliveryHistory {
  public:
   static constexpr std::chrono::milliseconds kLength{128};
 
-  /// Returns whether `datagram` is the first to deliver `tick`. `sender_clock_offset` is against true time, and
-  /// is absent until that clock has stepped back.
-  bool add_datagram(Tick tick, const DatagramObservation& datagram, std::optional<Duration> sender_clock_offset);
+  /// Returns whether `datagram` is the first to deliver `tick`. `sender_clock_offset` is against true time.
+  bool add_datagram(Tick tick, const DatagramObservation& datagram, Duration sender_clock_offset);
   /// Returns nullopt if a later tick has displaced `tick`.
   std::optional<std::int64_t> find_offset_us(Tick tick) const;
 

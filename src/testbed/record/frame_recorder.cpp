@@ -20,9 +20,10 @@ void FrameRecorder::record_frame(const DatagramObservation& datagram, const Data
   }
   history->latest_sent_at = datagram.sent_at;
   history->has_epoch = frame.epoch != Epoch{};
-  // A stall between a sender's reading of its clock and the send looks like an offset too.
+  // A stall between a sender's reading of its clock and the send looks like a clock that is behind.
   history->has_stepped_back |= std::exchange(history->latest_stated_time, header.sent_at) > header.sent_at + 1ms;
-  const auto clock_offset = history->has_stepped_back ? std::optional(header.sent_at - datagram.sent_at) : std::nullopt;
+  const Duration clock_offset =
+      std::max(header.sent_at - datagram.sent_at, history->has_stepped_back ? Duration::min() : Duration{});
   Tick first_tick = frame.tick;
   for (const RecordBlock& block : frame.blocks) {
     TerminalHistory& terminal = history->terminals[block.terminal];
