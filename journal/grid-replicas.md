@@ -72,7 +72,7 @@ Both on one machine and the elastic clock, so their lag measures nothing.
 | 160 substations, 96 faults, four holders killed | Valid, no violation, all on time |
 | 1,400 substations, 16 storms for 3 s | All areas were protected after 0.5 s. I stopped it after 160 s on a host that other work needed, without a verdict |
 
-The lag on real machines is not measured.
+[Real machines](valid-runs-on-noisy-machines.md) needed a faster solver, and a longer limit of the lag.
 
 ## Failures on the way
 

@@ -73,3 +73,20 @@ into two pi sections, and this solver keeps the charging at the ends.
 The first model of CT saturation had no knee. It scaled two current transformers of one bus to 0.45 for a 90 ohm fault at
 1.1 times the load current, which no real one does and no relay could tell from an internal fault. It now has a knee at
 twice the load current plus 1 pu.
+
+## Three sequences at once
+
+On 199 machines, replicas fell seconds behind. A missed fault lasts 400 ms instead of 50, more active faults make a solution dearer, and a late replica causes more misses. Those machines ran at about half the speed of the one below, with up to half of their time stolen.
+
+The profile had 64% in three loops over the same sparse pattern, each run once for each sequence network, with both triangular factors. But the negative-sequence matrix is the transpose of the positive one, and the zero-sequence matrix is symmetric. So one lower factor
+with three values an entry holds everything, a row of the inverse is its column with two values exchanged, and half of the transfer impedances follow from the other half. The positive and the negative sequence share each SSE2 instruction. A path is now solved in a dense
+workspace instead of by merging indices. These were made together, and not timed apart. An earlier trial of reciprocity alone had shown no clear gain.
+
+`grid_simulator_benchmark --benchmark_filter=replicate`, one run each on a loaded host: cores for 16 storms, and in brackets the lag at p99.9 in ms.
+
+| Faults missed | 0 | 20% | 50% | All, for 2 s |
+|---|---|---|---|---|
+| Before | 0.17 (4.8) | 0.27 (6.7) | 0.36 (13.1) | 0.25 (24.0) |
+| After | 0.077 (1.8) | 0.080 (2.0) | 0.11 (4.0) | 0.11 (10.4) |
+
+On the machines, a replica went from 65% of a core, behind, to 29%. AVX2 was not used: the three loops are now a third of the time, and a second code path would have to give the same bits.

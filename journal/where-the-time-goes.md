@@ -35,3 +35,58 @@ Wrong guess: that the steal time came from halted virtual cores that had to be w
 The hosts were simply oversubscribed.
 
 So the order of work was: the master's time for each frame, its behavior in overload, and then the number of datagrams and wake-ups.
+
+## After the faster codec and the master's queue: 32 other machines
+
+Commit 321c494, which also has the [bid interval that adapts](adaptive-leases.md#a-bid-interval-that-adapts). The master's thread took 60% of a core, and the stage `master` had 1 of 192 misses.
+
+| Run | Missed | Paired probe late | Handovers | Violations |
+|---|---|---|---|---|
+| Storm, `added` | 79 of 400 | 8.7% | 4 | 0 |
+| 0.6.0, the same seed; invalid | 51 of 400 | Single probes 3.2%, against 4.7% above | 123 | 0 |
+| Storm, `total`; invalid | 89 of 400 | 6.8% | 21 | 0 |
+| Storm, another seed | 24 of 400 | 4.1% | 6 | 0 |
+| Three power losses, three partitions and three link cuts; invalid | 198 of 1,500 | 9.6% | 35 | 0 |
+| 60 process kills; invalid | 345 of 1,840; 21 of the 60 interrupted ones | 6.3% | 93 | 156 |
+
+Four of the 29 hosts of substations had 33 to 49% of their time stolen, and the others mostly under 4%. The misses were theirs: at four substations 55 to 67% of the faults were missed. A storm strikes few lines, while the probe visits all in turn, so the two shares differ
+by chance, in either direction. The report therefore also weights each line's probes by its faults.
+
+These runs and the first ones of the whole grid found five defects of the testbed. [Their entry](valid-runs-on-noisy-machines.md) has them.
+
+## The whole grid on 199 machines
+
+1,400 substations and 32 masters, with 20 faults a second in each of 16 areas. Masters had 4 cores; 16 distributors, 20 hosts of witnesses and 130 hosts of ten substations had 2.
+
+| Commit | Run | Result |
+|---|---|---|
+| 505f89c | 20 s | Ended after 1 s: one replica was 200 ms behind |
+| fc99585 | 20 s | Ended after 7 s: seven replicas were 1.7 to 5.9 s behind, at 65 to 80% of a core |
+| 6fdfc6d, with the [faster solver](grid-solver.md#three-sequences-at-once), on other machines | 20 s, twice | 45.6 and 46.6% missed, probe 24.2 and 24.8%; 27 and 0 violations |
+| The same without real-time priorities | 20 s | 55.7% missed, probe 12.1%; 56 violations. The tunnel then outranks the emulator and the daemons, so the probe gains and the faults lose |
+| The same with them | 72 s, four holders killed, two masters' machines without power | 46.2% of 23,040 missed, probe 23.3%; 103 violations; 63 MB of records, checked in 16 s |
+
+These binaries lacked the masters' shedding of routine frames, which the commits gained later by a rebase. The last run in detail:
+
+| Phase of the faults on time, ms | Floor, p50 | p50 / p90 / p99 / max | Above the floor |
+| --- | --- | --- | --- |
+| Detection | 1.00 | 1.00 / 2.00 / 6.00 / 49.00 | 0.00 / 0.00 / 0.00 / 0.00 |
+| Frames to the master | 6.32 | 10.02 / 18.78 / 36.96 / 79.08 | 3.33 / 12.47 / 31.02 / 73.54 |
+| Master | 0.00 | 0.27 / 1.23 / 4.09 / 8.40 | 0.27 / 1.23 / 4.09 / 8.40 |
+| Command, until verified | 6.32 | 10.13 / 13.15 / 14.49 / 14.85 | 3.70 / 7.06 / 9.53 / 11.60 |
+| Interlock | 0.00 | 0.00 / 0.43 / 4.80 / 8.56 | 0.00 / 0.43 / 4.80 / 8.56 |
+| From the last required frame | 6.32 | 10.98 / 13.96 / 14.82 / 14.96 | 4.56 / 8.13 / 10.58 / 12.03 |
+| From inception | 13.74 | 22.69 / 31.82 / 49.92 / 90.92 | 8.81 / 18.09 / 36.64 / 77.20 |
+| From inception, with the misses |  | 34.50 / miss / miss / miss |  |
+
+| Hosts: % of all cores, median (most) | Count | user | kernel | disk | steal | idle | master | substation | emulator | distributor |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| distributor | 16 | 14.5 (18) | 14.5 (20) | 0.1 (0) | 6.0 (26) | 63.8 (78) | 0.0 (0) | 0.0 (0) | 0.0 (0) | 14.5 (20) |
+| master | 26 | 17.1 (24) | 40.0 (46) | 1.6 (3) | 7.3 (43) | 32.1 (45) | 17.5 (23) | 0.0 (0) | 5.7 (6) | 0.0 (0) |
+| other | 5 | 15.7 (17) | 36.7 (43) | 1.1 (2) | 3.2 (19) | 37.4 (60) | 0.0 (0) | 0.0 (0) | 4.7 (5) | 0.0 (0) |
+| substation | 150 | 23.5 (48) | 39.5 (57) | 0.8 (3) | 4.1 (38) | 28.6 (48) | 0.0 (0) | 30.3 (41) | 13.7 (20) | 0.0 (0) |
+
+("Other" are the coordinator and the four hosts whose master was killed.)
+
+**The machines were busy.** A host of substations was idle for 29% of the time, and its daemons and emulator preempt the tunnel, so bursts queued there: the heartbeats between hosts saw 1,215 outages. A master took 70% of a core at the median and 92% at most, beside
+up to 43% of stolen time, and in some areas both fell 500 ms behind. Their substations then refused healthy zones, which are 101 of the violations; the checker is right about those.
