@@ -90,3 +90,7 @@ These binaries lacked the masters' shedding of routine frames, which the commits
 
 **The machines were busy.** A host of substations was idle for 29% of the time, and its daemons and emulator preempt the tunnel, so bursts queued there: the heartbeats between hosts saw 1,215 outages. A master took 70% of a core at the median and 92% at most, beside
 up to 43% of stolen time, and in some areas both fell 500 ms behind. Their substations then refused healthy zones, which are 101 of the violations; the checker is right about those.
+
+## The whole grid with more cores
+
+Question: are those misses and violations gone once a master sheds routine frames, and the hosts have headroom? The same 199 machines, with 6 cores for a master and 4 for ten substations.
