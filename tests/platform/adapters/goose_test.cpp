@@ -160,6 +160,14 @@ TEST_F(GooseTripTest, LockoutIsALatchedBooleanOfItsOwnControlBlock) {
               ElementsAre("WABP/LLN0$TripsLockout|0,0", "WABP/LLN0$TripsLockout|1,0", "WABP/LLN0$TripsLockout|0,0"));
 }
 
+TEST_F(GooseTripTest, LockoutChangeIsDueAtAnEarlierReadingOfTheClock) {
+  config.lockout_gocb_ref = "lockouts";
+  GooseTripDriver driver = make_driver();
+  advance_to(driver, 1s);
+  driver.set_lockout(TerminalId{7}, true);
+  EXPECT_LE(driver.get_next_deadline(), now - 1us);
+}
+
 TEST_F(GooseTripTest, LockoutIsSilentWithoutItsControlBlockAndBeforeItsFirstState) {
   GooseTripDriver driver = make_driver();
   driver.set_lockout(TerminalId{7}, true);

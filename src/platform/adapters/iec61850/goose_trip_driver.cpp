@@ -201,7 +201,8 @@ Timestamp GooseTripDriver::get_next_deadline() const {
   const Duration deadline = std::min({trips_.next_send_at, trips_.get_first_pulse_end(), tests_.next_send_at,
                                       tests_.get_first_pulse_end(), lockouts_.next_send_at});
   const ClockReading clock = read_clock_();
-  return has_lockout_changed_ ? clock.time : clock.time + (deadline - clock.monotonic);
+  // The event loop compares the result with a time that it has read before this call.
+  return has_lockout_changed_ ? Timestamp{} : clock.time + (deadline - clock.monotonic);
 }
 
 void GooseTripDriver::publish_change(Stream& stream, const ClockReading& clock) {
