@@ -92,3 +92,31 @@ are dropped, the checker still finds about 5 deadlines in 400 that are 0.1 ms la
 | Receive ring: on time of 1,000, 360 substations | 11 / 16 / 12 | 7 / 8 / 11 |
 
 The ring once doubled the rate, when a storm had a datagram for every frame. The receive is now 7 to 17% of a core.
+
+## Results
+
+The build was 9d67bffc with the sender that makes only faulted branches urgent, and its rounding, merged before they reached the main branch. [The benchmarks](../docs/benchmarks.md#storms-since-060)
+have its figures. The regression is gone, but the master still takes 7 to 16 us longer than in 0.6.0 at the median. Waveforms run only in the simulator:
+80 of 80 on time at F = 1.8, and 79 at F = 3.6.
+
+The stage table first showed 0.23 to 0.31 ms in the substation. Part of that was the table's own error: it took the command that was executed last, which since the interlock is often not the one
+that was verified last. Another 0.07 ms was the wait behind nine other substations on a core, so `wabp run` now uses its idle cores for them.
+
+The slowest 1% of the faults are 0.6 to 0.7 ms above the path, of which a master's slowest 1% explain 0.2. I did not trace the rest.
+
+Slowed campaigns (76 runs, with the records 25 or 40 times as costly) violated no promise but P4. Two faults with a trip delay read as unreported, because the refusal that covered
+them had begun at a gap over a window length earlier.
+
+## What stands in the way
+
+**A mean of 0.2 ms.** The modelled jitter, the emulator and the substation add up to 0.22 ms without any master.
+
+**360 substations with 200 faults a second.** The master's one thread is full. Before the last level of thinning, its samples were:
+
+| Decoding | Receive | Send | Engine | Window tracker | All else, none over 3% |
+|---|---|---|---|---|---|
+| 20% | 15% | 14% | 8% | 5% | 38% |
+
+Once the socket is 3 ms behind, both masters stop bidding, and most misses are then commands that never left. The simulator has 96% on time at F = 2.3 and 64% at 2.6, and the real runs 15 to 42%, so a real core is
+about F = 2.7 at this size, where its stores exceed the cache. No single function is left to fix. A second thread that receives, authenticates and decodes would free about 40% of the decision thread, and is the
+next step. The testbed is near its own limit too: 360 substations wait 0.6 ms for their cores at 20 faults a second.

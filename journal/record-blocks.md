@@ -131,6 +131,7 @@ The simulator charges a master no time for decoding, so every figure above hides
 
 The second VM had more steal time. The first guess, the new `mlockall`, was wrong. The stalls of 9 to 18 ms come in pairs, at the same faults in every run, which suggests that both masters are
 saturated at a storm's peaks. A profile of the simulation is flat, with the block decoder's functions spread through it. The decoder is the likely cause, but no commit between 927992c and 4a27a39 was timed alone.
+[master-load.md](master-load.md) has the profile and the repair.
 
 ## Not built
 
