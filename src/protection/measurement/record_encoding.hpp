@@ -22,9 +22,18 @@ inline std::uint16_t encode_age(Tick tick, Tick since) {
   return static_cast<std::uint16_t>(std::clamp<std::int64_t>((tick - since).count(), 0, UINT16_MAX));
 }
 
+/// Returns the exponent whose unit is at most half of a CT's `noise_pu`, and at most 0.002 pu. Lower bits would carry
+/// only noise; see journal/record-blocks.md.
+inline int compute_min_exponent(double noise_pu) {
+  constexpr double kMaxUnit = 8;
+  return static_cast<int>(
+      std::bit_width(static_cast<unsigned>(std::min(noise_pu * kCurrentUnitsPerPu / 2, kMaxUnit)) / 2));
+}
+
 /// Converts finite per-unit values to block floating point. Values beyond the format's range saturate.
 template <class Mantissa>
-BlockCurrents<Mantissa> encode_currents(const ThreePhase& currents, const CurrentUncertainty& uncertainty) {
+BlockCurrents<Mantissa> encode_currents(const ThreePhase& currents, const CurrentUncertainty& uncertainty,
+                                        int min_exponent = 0) {
   constexpr int kDigits = std::numeric_limits<Mantissa>::digits;
   static constexpr double kMaxMantissa = std::numeric_limits<Mantissa>::max();
   constexpr double kMaxUnits = (1U << kCurrentBits) - 1;
@@ -33,7 +42,8 @@ BlockCurrents<Mantissa> encode_currents(const ThreePhase& currents, const Curren
     largest_pu = std::max(largest_pu, std::max(std::abs(current.real()), std::abs(current.imag())));
   }
   const auto largest = static_cast<std::uint32_t>(std::min(largest_pu * kCurrentUnitsPerPu, kMaxUnits));
-  BlockCurrents<Mantissa> encoded{.exponent = static_cast<std::uint8_t>(std::bit_width(largest >> kDigits))};
+  BlockCurrents<Mantissa> encoded{
+      .exponent = static_cast<std::uint8_t>(std::max<int>(std::bit_width(largest >> kDigits), min_exponent))};
   const double scale = static_cast<double>(kCurrentUnitsPerPu) / (1U << encoded.exponent);
   const auto round_value = [scale](double value_pu) {
     const double value = std::min(std::max(value_pu * scale, -kMaxMantissa), kMaxMantissa);

@@ -104,6 +104,7 @@ std::optional<double> find_line_impedance(const TerminalConfig& terminal) {
 TerminalMonitor::TerminalMonitor(const SubstationConfig& config, const TerminalConfig& terminal)
     : thresholds_pu_(derive_thresholds_pu(terminal, get_base_kv(config, terminal))),
       compensator_(terminal, get_base_kv(config, terminal)),
+      min_exponent_(compute_min_exponent(thresholds_pu_.noise)),
       breaker_(config.measurement.breaker_failure_timeout, thresholds_pu_),
       sampler_(config.frequency_hz),
       switching_bound_(find_line_impedance(terminal)),
@@ -242,7 +243,7 @@ void TerminalMonitor::update_record(const TerminalInput& input, TerminalRecord& 
 
 void TerminalMonitor::add_voltages(const BusConditions& bus, std::uint8_t ct_evidence, TerminalRecord& record) const {
   if (const std::optional<ThreePhase> voltages = compensator_.divide_by_impedance(bus.sample.voltage)) {
-    const PhaseCurrents encoded = encode_currents<std::int16_t>(*voltages, {});
+    const PhaseCurrents encoded = encode_currents<std::int16_t>(*voltages, {}, min_exponent_);
     // For a cycle after the breaker closes, the phasor filter holds a bus voltage that was not the branch's.
     const bool is_branch_voltage = breaker_.is_steadily_closed(bus.sample.tick) && !bus.has_failed_vt;
     record.voltages = {encoded.exponent, encoded.mantissas, is_branch_voltage ? impedance_share_ : std::uint8_t{}, 0,
@@ -395,6 +396,8 @@ void TerminalMonitor::update_currents(const TerminalInput& input, std::uint8_t o
   CurrentUncertainty present_uncertainty = uncertainty;
   present_uncertainty.error_bound_pu += std::max(switching_bound_.get_bound() - impulse_error_pu, 0.0) +
                                         (sample.is_extrapolated ? kUnboundedCurrentPu : 0);
+  // One unit covers the rounding of a phasor's two parts.
+  present_uncertainty.error_bound_pu += static_cast<double>(1U << min_exponent_) / kCurrentUnitsPerPu;
   record.line_voltages.reset();
   if (has_line_shunt_ && !(bus.has_two_cores && bus.is_faulted())) {
     record.line_voltages = encode_line_voltages(find_line_voltages(input.measurement, sample.voltage, voltage));
@@ -403,14 +406,14 @@ void TerminalMonitor::update_currents(const TerminalInput& input, std::uint8_t o
   if (bus.has_two_cores) {
     CoreEvidence& cores = record.cores.emplace();
     if (input.other_current != nullptr) {
-      cores.other_currents =
-          encode_currents<std::int16_t>(compensator_.compensate_current(*input.other_current, voltage), uncertainty);
+      cores.other_currents = encode_currents<std::int16_t>(
+          compensator_.compensate_current(*input.other_current, voltage), uncertainty, min_exponent_);
     }
     if (bus.is_faulted()) {
-      cores.bus_currents = encode_currents<std::int16_t>(input.measurement.current, {});
+      cores.bus_currents = encode_currents<std::int16_t>(input.measurement.current, {}, min_exponent_);
     }
   }
-  record.currents = encode_currents<std::int16_t>(current, present_uncertainty);
+  record.currents = encode_currents<std::int16_t>(current, present_uncertainty, min_exponent_);
   if (sample.tick == get_checkpoint_tick(sample.tick) && record.is_usable() && !record.checkpoints.empty()) {
     record.checkpoints.front() = {static_cast<std::uint8_t>(kCheckpointInterval.count()),
                                   encode_currents<std::int8_t>(current, uncertainty)};

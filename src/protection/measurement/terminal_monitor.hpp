@@ -100,6 +100,8 @@ class TerminalMonitor {
 
   CurrentThresholds thresholds_pu_;
   CurrentCompensator compensator_;
+  /// Of the record's phasors.
+  int min_exponent_;
   BreakerMonitor breaker_;
   InceptionTracker inceptions_;
   MaskingMonitor masking_monitor_;

@@ -178,6 +178,17 @@ TEST(CurrentCompensatorTest, RemovesChargingCurrentOfEachSequence) {
       1e-12);
 }
 
+TEST(RecordEncodingTest, RoundsToAtMostHalfOfTheNoiseAndAHundredthOfTheDefaultPickup) {
+  EXPECT_EQ(compute_min_exponent(0), 0);
+  for (const double noise_pu : {0.0005, 0.002, 0.007, 0.5}) {
+    const PhaseCurrents currents = encode_currents<std::int16_t>({0.1234}, {}, compute_min_exponent(noise_pu));
+    const double unit_pu = to_per_unit(1, currents);
+    EXPECT_LE(unit_pu, std::min(noise_pu / 2, 0.002));
+    EXPECT_GT(unit_pu, std::min(noise_pu / 4, 0.001));
+    EXPECT_NEAR(decode_currents(currents)[0].real(), 0.1234, unit_pu / 2);
+  }
+}
+
 TEST(RecordEncodingTest, PreservesMagnitudesAndSaturatesBeyondTheRange) {
   for (const double current_pu : {0.0, 0.25, 7.9999, 8.0, 300.0, 1e5}) {
     const ThreePhase positive = make_balanced(current_pu);
