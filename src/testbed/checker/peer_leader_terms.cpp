@@ -70,7 +70,9 @@ void apply_peer_grants(const TrafficRecord& traffic, std::span<const AreaConfig>
       const AreaConfig& config = areas[to_underlying(area)];
       const NodeId master = get_epoch_master(config, epoch);
       if (grant.granter == master && epoch <= grant.retired_epoch) {
-        retired_at = std::min(retired_at, grant.from);
+        // After a backward step, a grant can end before every reading at which the epoch was used. It covers none.
+        const bool precedes_epoch = grant.until < selected_at && grant.first_sent_at > use.first_seen_at;
+        retired_at = precedes_epoch ? retired_at : std::min(retired_at, grant.from);
       } else if (grant.granter == get_peer_master(config, master) && epoch > grant.retired_epoch &&
                  use.first_used_at != kNever && std::max(grant.from, selected_at) < grant.until) {
         extend_leader_term(leader_terms[key], {std::max(grant.from, selected_at), grant.until}, grant);
