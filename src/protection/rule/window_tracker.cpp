@@ -93,6 +93,7 @@ WindowTracker::WindowTracker(const ZoneConfig& zone, const TimingSettings& timin
   const bool had_candidate_ended = candidate_ && has_candidate_ended();
   if (is_usable && zone_.kind != ZoneKind::breaker_failure) {
     track_fault_state(result, tick, summary);
+    track_filled_gap(tick);
     if (cleared_start) {
       on_main_clearance(*cleared_start, tick, received_at);
     }
@@ -284,12 +285,25 @@ void WindowTracker::track_fault_state(const RuleResult& result, Tick tick, const
                                         [](const TerminalRecord* record) { return !record->checkpoints.empty(); });
 }
 
+void WindowTracker::track_filled_gap(Tick tick) {
+  if (tick == first_unfilled_tick_ && std::exchange(first_unfilled_tick_, tick + 1ms) == last_long_gap_tick_) {
+    last_long_gap_tick_ = earlier_long_gap_tick_;
+    first_unfilled_tick_ = {};
+  }
+}
+
 void WindowTracker::on_gap(Tick previous_tick, Tick tick, const TerminalRecord& record, Timestamp received_at) {
   last_gap_tick_ = std::max(last_gap_tick_, tick - 1ms);
   if (tick <= previous_tick + kMinFaultVisibility) {
     return;
   }
-  last_long_gap_tick_ = std::max(last_long_gap_tick_, tick - 1ms);
+  if (const Tick gap_end = tick - 1ms; gap_end == last_long_gap_tick_) {
+    first_unfilled_tick_ = std::min(first_unfilled_tick_, previous_tick + 1ms);
+  } else {
+    earlier_long_gap_tick_ = std::max(earlier_long_gap_tick_, std::min(last_long_gap_tick_, gap_end));
+    first_unfilled_tick_ = gap_end > last_long_gap_tick_ ? previous_tick + 1ms : first_unfilled_tick_;
+    last_long_gap_tick_ = std::max(last_long_gap_tick_, gap_end);
+  }
   // The substation itself reports what precedes a longer gap's last part.
   const Tick start = std::max(previous_tick + 1ms, tick - 2 * kCheckpointInterval);
   const bool has_changed = has_current_changed(record, tick, start, to_tick(tick - kMinFaultVisibility));

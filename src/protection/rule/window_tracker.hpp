@@ -96,6 +96,8 @@ class WindowTracker {
   std::optional<Tick> apply_trip_delay(Tick tick, const RecordSummary& summary, RuleResult& result);
   /// The records are usable.
   void track_fault_state(const RuleResult& result, Tick tick, const RecordSummary& summary);
+  /// Takes each tick with usable evidence.
+  void track_filled_gap(Tick tick);
   std::optional<Window> on_trip(const Window& window, Tick tick, const RecordSummary& summary, Timestamp received_at);
   /// Replaces the candidate of a fault from `start` that other relays have isolated by `tick`.
   void on_main_clearance(Tick start, Tick tick, Timestamp received_at);
@@ -146,6 +148,9 @@ class WindowTracker {
   /// The last tick of the latest gap in the records, and of the latest that was long enough to hide a fault's current.
   Tick last_gap_tick_;
   Tick last_long_gap_tick_;
+  /// The first tick of the latest long gap that late records have not filled, and the end of the long gap before it.
+  Tick first_unfilled_tick_;
+  Tick earlier_long_gap_tick_;
   /// The latest tick at which a record had bad quality, or was missing and may have differed from the next one.
   Tick last_unobserved_tick_;
   /// The latest tick of on_unanswered_pickup().

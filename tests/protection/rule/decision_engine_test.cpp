@@ -641,6 +641,27 @@ TEST_F(DecisionEngineTest, StandbyGivesNoSecondWindowToAFaultWhoseFirstTicksItLo
   EXPECT_THAT(decisions, IsEmpty());
 }
 
+/// The parameter is the number of lost ticks, of 16, that arrive late.
+class FilledGapTest : public DecisionEngineTest, public testing::WithParamInterface<std::size_t> {};
+
+TEST_P(FilledGapTest, StandbyDecidesAnUnmaskedFaultOnlyIfLateRecordsHaveFilledTheWholeGap) {
+  leader_term_start = kNever;
+  run_engine(10ms);
+  apply_masked_fault();
+  run_engine(60ms);
+  const auto lost_ticks = model.advance_time(16ms);
+  run_engine(24ms);
+  for (const LineRecords& records : std::span(lost_ticks).first(GetParam())) {
+    deliver_frame(records, 0, NodeId{0}, model.get_next_tick() + 2ms);
+    deliver_frame(records, 1, NodeId{1}, model.get_next_tick() + 2ms);
+  }
+  run_engine(100ms);
+  unmask_fault();
+  EXPECT_THAT(decisions, SizeIs(GetParam() == lost_ticks.size() ? 1 : 0));
+}
+
+INSTANTIATE_TEST_SUITE_P(LateTicks, FilledGapTest, testing::Values(0, 15, 16));
+
 TEST_F(DecisionEngineTest, RefusesAFaultThatEndsSoonAfterARefusal) {
   run_engine(10ms);
   model.state.load_angle_radians = 0.3;
