@@ -26,8 +26,9 @@ SCHEMAS = {
     "StagedDecision": "content:Proven",
     "Acknowledgement": "window:Window result:Result",
     "ForwardedEvidence": "tick:tick blocks:*Block",
-    "FarEndRecord": "_:tick _:record",
     "FarEndRequest": "_:I",
+    "FarEndRecord": "_:tick _:Block",
+    "RecordRequest": "_:tick _:tick _:*I",
     "RelayRequest": "_:+B",
     "MasterHeartbeat": "_:20s _:?q _:Q _:+I _:?q _:*I _:*Window",
     "SubstationHeartbeat": "_:32s _:?q _:*B _:?H _:*16s _:?12s _:?DryRunResult _:?16s _:I _:16s",
@@ -101,7 +102,7 @@ MESSAGE_TYPES = dict(enumerate(["Frame", "Command", "StagedDecision", "Acknowled
                                 "RelayRequest", "MasterHeartbeat", "SubstationHeartbeat"], 1))
 MESSAGE_TYPES.update(enumerate(["Bid", "Grant", "Probe", "GrantTags", "Nomination", "Appointment",
                                 "PeerGrantRequest", "PeerGrant", "EpochReport"], 32))
-MESSAGE_TYPES.update(enumerate(["RefusalNotice", "DryRun", "PathProbe"], 10))
+MESSAGE_TYPES.update(enumerate(["RefusalNotice", "DryRun", "PathProbe", "RecordRequest"], 10))
 MESSAGE_TYPES[20] = "FarEndRecord"
 MESSAGE_TYPES[21] = "FarEndRequest"
 COMPACT_TYPES = ("varint", "epoch", "time", "first_flag")

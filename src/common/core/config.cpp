@@ -68,6 +68,10 @@ std::vector<std::size_t> find_end_terminals(const SubstationConfig& config, Term
 
 bool is_master(const AreaConfig& area, NodeId node) { return area.masters[0] == node || area.masters[1] == node; }
 
+bool is_served(const AreaConfig& area, NodeId node) {
+  return std::ranges::count(area.substations, node) > 0 || std::ranges::count(area.tie_substations, node) > 0;
+}
+
 std::size_t get_master_index(const AreaConfig& area, NodeId master) { return area.masters[0] == master ? 0 : 1; }
 
 NodeId get_peer_master(const AreaConfig& area, NodeId master) {

@@ -223,6 +223,8 @@ std::size_t find_terminal_index(const SubstationConfig& config, TerminalId termi
 std::vector<std::size_t> find_end_terminals(const SubstationConfig& config, TerminalId terminal);
 
 bool is_master(const AreaConfig& area, NodeId node);
+/// Returns whether `node` is one of the area's own substations or of its tie substations.
+bool is_served(const AreaConfig& area, NodeId node);
 
 /// Returns the index of `master` in AreaConfig::masters.
 std::size_t get_master_index(const AreaConfig& area, NodeId master);

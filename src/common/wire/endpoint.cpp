@@ -14,8 +14,8 @@ constexpr Duration kIsolationTimeout = 200ms;
 template <class T>
 constexpr TrafficClass select_traffic_class() {
   using BulkMessage = boost::mp11::mp_push_back<ReplicationMessage, AuditCopy, AuditReceipt>;
-  using RoutineMessage =
-      std::variant<Frame, MasterHeartbeat, SubstationHeartbeat, OrderSync, OrderQuery, PathProbe, StationProbe>;
+  using RoutineMessage = std::variant<Frame, RecordRequest, MasterHeartbeat, SubstationHeartbeat, OrderSync, OrderQuery,
+                                      PathProbe, StationProbe>;
   using UrgentMessage = std::variant<ForwardedEvidence, RefusalNotice, DeadStationReport>;
   return AlternativeOf<T, BulkMessage>      ? TrafficClass::bulk
          : AlternativeOf<T, RoutineMessage> ? TrafficClass::routine
@@ -68,6 +68,12 @@ Timestamp Endpoint::seal_and_send(NodeId destination, TrafficClass traffic_class
 Timestamp Endpoint::send_message(NodeId destination, const Message& message, Timestamp now) {
   return seal_and_send(destination, get_traffic_class(message), now,
                        [&](Encoder& encoder) { encode_message(encoder, message); });
+}
+
+void Endpoint::relay_last_datagram(NodeId relay, Timestamp now) {
+  const ByteSpan datagram = get_last_datagram();
+  const Message request = RelayRequest{{datagram.begin(), datagram.end()}};
+  seal_and_send(relay, TrafficClass::urgent, now, [&](Encoder& encoder) { encode_message(encoder, request); });
 }
 
 Timestamp Endpoint::send_payload(NodeId destination, ByteSpan payload, TrafficClass traffic_class, Timestamp now) {

@@ -29,6 +29,7 @@ class Endpoint final : public MessageSender {
   const Transport& get_transport() const { return transport_; }
 
   Timestamp send_message(NodeId destination, const Message& message, Timestamp now) override;
+  void relay_last_datagram(NodeId relay, Timestamp now) override;
   /// Sends already encoded messages in one datagram.
   Timestamp send_payload(NodeId destination, ByteSpan payload, TrafficClass traffic_class, Timestamp now);
   /// Returns the datagram of the latest send, or no bytes if that send failed.

@@ -30,6 +30,8 @@ class MessageSender {
   virtual ~MessageSender() = default;
   /// Sends `message` at once in one datagram whose header has the send time `now`. Returns the time after the send.
   virtual Timestamp send_message(NodeId destination, const Message& message, Timestamp now) = 0;
+  /// Asks `relay` to pass on a copy of the latest datagram. A sender without a network does nothing.
+  virtual void relay_last_datagram(NodeId /*relay*/, Timestamp /*now*/) {}
 };
 
 }  // namespace wabp

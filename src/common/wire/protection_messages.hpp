@@ -40,6 +40,16 @@ struct Frame {
   StaticVector<RecordBlock, kMaxFrameBlocks> blocks;
 };
 
+/// From a master to a substation, which sends these records again as frames.
+struct RecordRequest {
+  static constexpr std::uint8_t kTypeCode = 13;
+  /// The records of an earlier tick would arrive too late for the master's store.
+  static constexpr std::chrono::milliseconds kMaxDuration = 48ms;
+  Tick first_tick;
+  Tick last_tick;
+  StaticVector<TerminalId, kMaxFrameBlocks> terminals;
+};
+
 /// A decision with what its target substation needs to verify it.
 struct ProvenDecision {
   Decision decision;
@@ -98,7 +108,8 @@ struct ForwardedEvidence {
 struct FarEndRecord {
   static constexpr std::uint8_t kTypeCode = 20;
   Tick tick;
-  TerminalRecord record;
+  /// Ends with `tick`, and has no tags.
+  RecordBlock block;
 };
 
 /// From one end of a line or transformer to another, whose records it needs to prove a fault for a trip input.
@@ -107,7 +118,7 @@ struct FarEndRequest {
   ZoneId zone{};
 };
 
-/// A datagram from the sender to a substation, which the peer master passes on unchanged.
+/// A datagram from the sender to a substation, which the receiver passes on unchanged.
 struct RelayRequest {
   static constexpr std::uint8_t kTypeCode = 6;
   /// Leaves room for the header, the type code, this list's length and the MAC.
@@ -282,8 +293,9 @@ struct RefusalNotice {
   }
 };
 
-using ProtectionMessage = std::variant<Frame, Command, StagedDecision, Acknowledgement, ForwardedEvidence, RelayRequest,
-                                       MasterHeartbeat, SubstationHeartbeat, RefusalNotice, DryRun, PathProbe,
-                                       FarEndRecord, FarEndRequest, DeadStationReport, StationProbe, StationHeard>;
+using ProtectionMessage =
+    std::variant<Frame, Command, StagedDecision, Acknowledgement, ForwardedEvidence, RelayRequest, MasterHeartbeat,
+                 SubstationHeartbeat, RefusalNotice, DryRun, PathProbe, FarEndRecord, FarEndRequest, DeadStationReport,
+                 StationProbe, StationHeard, RecordRequest>;
 
 }  // namespace wabp

@@ -150,6 +150,9 @@ void Master::dispatch_substation_messages(ByteSpan datagram, const Envelope& env
   std::optional<Epoch> reported_epoch;
   const auto on_frame_message = [&](const Frame& frame) {
     frame_scheduler_.submit_frame(link_index, frame, envelope.received_at, detect_urgency(envelope.sender, frame));
+    if (const std::optional<RecordRequest> request = gap_detector_.detect_gaps(envelope.sender, frame)) {
+      endpoint_.send_message(envelope.sender, *request, now_);
+    }
     reported_epoch = frame.epoch;
     return true;
   };

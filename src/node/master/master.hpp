@@ -7,6 +7,7 @@
 #include "node/master/dead_station_stage.hpp"
 #include "node/master/dry_run_sender.hpp"
 #include "node/master/frame_scheduler.hpp"
+#include "node/master/gap_detector.hpp"
 #include "node/master/load_shedder.hpp"
 #include "node/master/order_dispatcher.hpp"
 #include "node/master/refusal_coordinator.hpp"
@@ -83,6 +84,7 @@ class Master final : public Node, private DecisionListener, private FrameEvaluat
   OrderReplicator orders_;
   RefusalCoordinator refusals_;
   CoverageRecorder coverage_;
+  GapDetector gap_detector_{config_.zones};
   FrameScheduler frame_scheduler_;
   FrameDecoder frame_decoder_;
   BlockStore blocks_{config_.zones};

@@ -81,10 +81,8 @@ void AreaMember::on_dropped_datagram(ByteSpan datagram, DropCause cause, Timesta
   }
 }
 
-void AreaMember::on_records(Tick tick, std::span<const TerminalRecord> records, Urgency urgency, Timestamp now) {
-  // The master needs these frames to prove the persistence to an end that the far ends' records do not reach.
-  urgency = station_.far_ends.is_command_open(tick) ? std::max(urgency, Urgency::urgent) : urgency;
-  frame_sender_.on_tick(tick, urgency, authority_.get_current_epoch(), now);
+void AreaMember::on_records(Tick tick, std::span<const TerminalRecord> records, Timestamp now) {
+  frame_sender_.on_tick(tick, authority_.get_current_epoch(), now);
   if (std::ranges::none_of(records, &TerminalRecord::is_unmeasured)) {
     coverage_reporter_.on_measurement(tick);
   }

@@ -30,6 +30,9 @@ class AreaMember {
   void on_master_message(const Envelope& envelope, const PathProbe& /*probe*/, Timestamp now) {
     station_.endpoint.send_message(envelope.sender, PathProbe{}, now);
   }
+  void on_master_message(const Envelope& /*envelope*/, const RecordRequest& request, Timestamp now) {
+    frame_sender_.repeat_records(request, now);
+  }
   void on_master_message(const Envelope& envelope, const OrderSync& message, Timestamp now);
   void on_master_message(const Envelope& envelope, const TripTest& test, Timestamp now);
   void on_master_message(const Envelope& envelope, const AuditCopy& copy, Timestamp now);
@@ -39,7 +42,7 @@ class AreaMember {
   void replay_order(const SignedOrder& signed_order) { order_receiver_.replay_order(signed_order); }
   void on_authority_message(const Envelope& envelope, const AuthorityMessage& message, Timestamp now);
   void on_dropped_datagram(ByteSpan datagram, DropCause cause, Timestamp received_at);
-  void on_records(Tick tick, std::span<const TerminalRecord> records, Urgency urgency, Timestamp now);
+  void on_records(Tick tick, std::span<const TerminalRecord> records, Timestamp now);
   void process_waiting_commands(Timestamp now) { executor_.process_waiting_commands(now); }
   void on_disturbance(Timestamp now) { authority_.on_disturbance(now); }
   void on_timer(Timestamp now, Timestamp drained_until);

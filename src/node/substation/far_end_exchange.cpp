@@ -1,5 +1,6 @@
 #include "node/substation/far_end_exchange.hpp"
 
+#include <set>
 #include <utility>
 
 #include "protection/rule/fault_rule.hpp"
@@ -8,18 +9,45 @@
 namespace wabp {
 namespace {
 
-/// Without a command, the records of 2 to 11 ticks after an onset are sent: early enough for a reply to arrive with the
-/// first persistent one, and long enough for a zero crossing.
-constexpr std::uint32_t kUnsolicitedOnsetAges = (1U << 12U) - (1U << 2U);
 /// From a far end's record with a new differential to the last record that is sent in reply.
 constexpr Duration kReplyTime = 10ms;
-/// After a command, the records of this many earlier ticks are sent too. Each covers kLatestTickCount ticks.
-constexpr int kBacklogCount = 3;
-/// With such a change of the voltage, the fault is so near that the terminal sends whatever its direction is.
-constexpr double kMinVoltageOnsetPu = 0.2;
+/// The records in the first block after a pause, and in the following ones. The interlock compares two that are
+/// kLatestTickCount ticks apart.
+constexpr int kFirstBlockTickCount = 10;
+constexpr int kLaterBlockTickCount = kLatestTickCount + 1;
+constexpr int kOperatePercent = 100;
 
-std::size_t get_slot(Tick tick, std::size_t slot_count) {
-  return static_cast<std::size_t>(tick.time_since_epoch().count()) % slot_count;
+std::size_t get_slot(Tick tick) {
+  return static_cast<std::size_t>(tick.time_since_epoch().count()) % kMaxBlockTickCount;
+}
+
+/// Returns the substations of the area of `zone` that are near this one or well connected, but have no end of `zone`.
+std::vector<NodeId> list_relays(const SubstationConfig& config, const ZoneConfig& zone) {
+  const auto area = std::ranges::find(config.areas, zone.area, &AreaConfig::id);
+  if (area == config.areas.end()) {
+    return {};
+  }
+  std::set<NodeId> relays(area->witnesses.begin(), area->witnesses.end());
+  for (const TerminalConfig& terminal : config.terminals) {
+    relays.insert(terminal.remote_substations.begin(), terminal.remote_substations.end());
+  }
+  std::erase_if(relays, [&](NodeId relay) {
+    return !is_served(*area, relay) || std::ranges::count(zone.breakers, relay, &ZoneTerminal::substation) > 0;
+  });
+  return {relays.begin(), relays.end()};
+}
+
+/// Returns a block of at most `tick_count` records that ends with the stored one of `tick`.
+RecordBlock encode_latest_records(const RecordHistory& history, std::size_t terminal_index, Tick tick, int tick_count) {
+  StaticVector<const TerminalRecord*, kMaxBlockTickCount> records;
+  for (; std::ssize(records) < tick_count && !history.find_records(tick).empty(); tick -= 1ms) {
+    records.insert(records.begin(), &history.find_records(tick)[terminal_index]);
+  }
+  for (std::size_t count = records.size();; count = (count + 1) / 2) {
+    if (const std::optional<RecordBlock> block = encode_block(as_span(records).last(count))) {
+      return *block;
+    }
+  }
 }
 
 }  // namespace
@@ -37,47 +65,51 @@ FarEndExchange::FarEndExchange(const SubstationConfig& config) {
       if (terminal == config.terminals.end()) {
         far_ends_.push_back({zone.id, member});
       } else if (!destinations.empty()) {
-        const auto bus = std::ranges::find(config.buses, terminal->bus, &BusConfig::id);
-        local_ends_.push_back({zone.id, static_cast<std::size_t>(terminal - config.terminals.begin()),
-                               static_cast<std::size_t>(bus - config.buses.begin()), destinations});
+        const Duration trip_delay =
+            std::max(zone.settings.trip_delay, zone.alternate_settings.value_or(zone.settings).trip_delay);
+        local_ends_.push_back({zone.id, zone.settings, static_cast<std::size_t>(terminal - config.terminals.begin()),
+                               destinations, list_relays(config, zone), trip_delay + TimingSettings{}.window_length});
       }
     }
   }
 }
 
-void FarEndExchange::send_due_records(const Measurement& measurement, const RecordHistory& history,
+void FarEndExchange::send_due_records(Tick tick, const UrgencyDetector& urgencies, const RecordHistory& history,
                                       MessageSender& sender, Timestamp now) {
-  const Tick tick = last_tick_ = measurement.tick;
-  const std::span<const TerminalRecord> records = history.find_records(tick);
+  last_tick_ = tick;
   for (LocalEnd& end : local_ends_) {
-    const TerminalRecord& record = records[end.terminal_index];
-    const bool has_current_onset = end.current_onsets.detect_onset(
-        tick, get_max_value(measurement.terminals[end.terminal_index].increment), kMinActiveCurrentPu);
-    const bool has_voltage_onset = end.voltage_onsets.detect_onset(
-        tick, get_max_value(measurement.get_terminal_bus(end.terminal_index, end.bus_index).increment),
-        kMinVoltageOnsetPu);
-    end.current_onset_ages = end.current_onset_ages << 1U | (has_current_onset ? 1U : 0U);
-    end.voltage_onset_ages = end.voltage_onset_ages << 1U | (has_voltage_onset ? 1U : 0U);
-    const std::uint32_t onset_ages =
-        end.voltage_onset_ages | (is_towards_element(record.direction) ? end.current_onset_ages : 0);
-    if ((onset_ages & kUnsolicitedOnsetAges) == 0 && tick > end.command_deadline) {
+    if (urgencies.get_urgency(end.terminal_index) < Urgency::urgent && !end.is_requested(tick)) {
       continue;
     }
-    for (int index = std::exchange(end.is_backlog_due, false) ? kBacklogCount : 0; index >= 0; --index) {
-      const Tick record_tick = tick - index * kLatestTickCount * 1ms;
-      const std::span<const TerminalRecord> stored = history.find_records(record_tick);
-      for (const NodeId destination : stored.empty() ? SubstationSet{} : end.destinations) {
-        sender.send_message(destination, FarEndRecord{record_tick, stored[end.terminal_index]}, now);
+    const bool follows_pause = std::exchange(end.last_sent_tick, tick) != tick - 1ms;
+    const Message message =
+        FarEndRecord{tick, encode_latest_records(history, end.terminal_index, tick,
+                                                 follows_pause ? kFirstBlockTickCount : kLaterBlockTickCount)};
+    for (const NodeId destination : end.destinations) {
+      sender.send_message(destination, message, now);
+      // The direct path may be losing datagrams, or may have fallen with the faulted line.
+      if (end.is_requested(tick) && !end.relays.empty()) {
+        sender.relay_last_datagram(end.relays[tick.time_since_epoch().count() % end.relays.size()], now);
       }
+    }
+  }
+}
+
+void FarEndExchange::extend_sending(ZoneId zone, Timestamp deadline) {
+  for (LocalEnd& end : local_ends_) {
+    if (end.zone == zone) {
+      end.command_deadline = std::max(end.command_deadline, deadline);
     }
   }
 }
 
 void FarEndExchange::on_command(ZoneId zone, Timestamp deadline) {
+  extend_sending(zone, deadline);
   for (LocalEnd& end : local_ends_) {
-    if (end.zone == zone && deadline > end.command_deadline) {
-      end.is_backlog_due |= end.command_deadline < last_tick_;
-      end.command_deadline = deadline;
+    if (end.zone == zone) {
+      // The fault is decided, although its differential lasts until the breakers open.
+      end.last_fault_tick = std::max(end.last_fault_tick, last_tick_);
+      end.fault_deadline = {};
     }
   }
 }
@@ -96,51 +128,106 @@ bool FarEndExchange::on_request(NodeId sender, const FarEndRequest& request) {
   if (end == local_ends_.end() || std::ranges::count(as_span(end->destinations), sender) == 0) {
     return false;
   }
-  on_command(request.zone, last_tick_ + kRequestedDuration);
+  extend_sending(request.zone, last_tick_ + kRequestedDuration);
   return true;
 }
 
-bool FarEndExchange::is_command_open(Tick tick) const {
-  return std::ranges::any_of(local_ends_, [tick](const LocalEnd& end) { return tick <= end.command_deadline; });
+bool FarEndExchange::is_requested(Tick tick) const {
+  return std::ranges::any_of(local_ends_, [tick](const LocalEnd& end) { return end.is_requested(tick); });
+}
+
+bool FarEndExchange::is_requested(std::size_t terminal_index, Tick tick) const {
+  return std::ranges::any_of(
+      local_ends_, [&](const LocalEnd& end) { return end.terminal_index == terminal_index && end.is_requested(tick); });
+}
+
+bool FarEndExchange::store_records(FarEnd& end, const FarEndRecord& message) {
+  const RecordBlock& block = message.block;
+  if (block.tick_offset != 0 || block.tick_count > kMaxBlockTickCount) {
+    return false;
+  }
+  StaticVector<TerminalRecord*, kMaxBlockTickCount> records;
+  for (Tick tick = block.get_first_tick(message.tick); tick <= message.tick; tick += 1ms) {
+    // A copy from a slow relay must not displace newer records.
+    if (end.ticks[get_slot(tick)] == tick + 1ms * int{kMaxBlockTickCount}) {
+      return true;
+    }
+    records.push_back(&end.records[get_slot(tick)]);
+  }
+  const bool is_valid = decode_block(block, as_span(records));
+  for (Tick tick = block.get_first_tick(message.tick); tick <= message.tick; tick += 1ms) {
+    end.ticks[get_slot(tick)] = is_valid ? tick : Tick{};
+  }
+  return is_valid;
 }
 
 bool FarEndExchange::on_message(NodeId sender, const FarEndRecord& message, const RecordHistory& history) {
   const auto end = std::ranges::find_if(far_ends_, [&](const FarEnd& candidate) {
-    return candidate.member.terminal == message.record.terminal && candidate.member.substation == sender;
+    return candidate.member.terminal == message.block.terminal && candidate.member.substation == sender;
   });
-  if (end == far_ends_.end()) {
+  if (end == far_ends_.end() || !store_records(*end, message)) {
     return false;
   }
-  end->messages[get_slot(message.tick, end->messages.size())] = message;
   ++received_count_;
-  // A substation that has not computed that tick yet has had no change that would wake it.
-  const std::span<const TerminalRecord> local_records = history.find_records(message.tick);
-  StaticVector<const TerminalRecord*, kMaxZoneTerminals> records{&message.record};
-  for (const LocalEnd& local_end : local_records.empty() ? std::span<LocalEnd>{} : local_ends_) {
-    if (local_end.zone == end->zone) {
-      records.push_back(&local_records[local_end.terminal_index]);
-    }
-  }
-  if (has_new_differential(as_span(records))) {
-    on_command(end->zone, message.tick + kReplyTime);
+  if (const TerminalRecord* record = find_record(message.block.terminal, message.tick)) {
+    evaluate_records(end->zone, message.tick, *record, history);
   }
   return true;
 }
 
-void FarEndExchange::discard_records() {
-  for (FarEnd& end : far_ends_) {
-    end.messages.fill({});
+void FarEndExchange::evaluate_records(ZoneId zone, Tick tick, const TerminalRecord& far_record,
+                                      const RecordHistory& history) {
+  // A substation that has not computed that tick yet has had no change that would wake it.
+  const std::span<const TerminalRecord> local_records = history.find_records(tick);
+  if (local_records.empty()) {
+    return;
+  }
+  StaticVector<const TerminalRecord*, kMaxZoneTerminals> records{&far_record};
+  for (const LocalEnd& end : local_ends_) {
+    if (end.zone == zone) {
+      records.push_back(&local_records[end.terminal_index]);
+    }
+  }
+  for (const FarEnd& end : far_ends_) {
+    if (end.zone == zone && end.member.terminal != far_record.terminal) {
+      records.push_back(find_record(end.member.terminal, tick));
+    }
+  }
+  const std::size_t terminal_count = records.size();
+  records.erase(std::remove(records.begin(), records.end(), nullptr), records.end());
+  if (has_new_differential(as_span(records))) {
+    extend_sending(zone, tick + kReplyTime);
   }
   for (LocalEnd& end : local_ends_) {
-    end.command_deadline = {};
+    if (end.zone != zone || records.size() < terminal_count || tick <= end.evaluated_tick) {
+      continue;
+    }
+    end.evaluated_tick = tick;
+    if (exceeds_pickup(end.settings, as_span(records), kOperatePercent) &&
+        make_differential(end.settings, as_span(records)).exceeds_characteristic(kOperatePercent)) {
+      // A standing differential ends the exchange once, and is then no longer seen.
+      if (tick > end.last_fault_tick + kCheckpointInterval) {
+        end.fault_deadline = tick + end.max_fault_duration;
+      }
+      end.last_fault_tick = std::max(end.last_fault_tick, tick);
+    }
+  }
+}
+
+void FarEndExchange::discard_records() {
+  for (FarEnd& end : far_ends_) {
+    end.ticks.fill({});
+  }
+  for (LocalEnd& end : local_ends_) {
+    end.command_deadline = end.fault_deadline = {};
+    end.evaluated_tick = end.last_fault_tick = {};
   }
 }
 
 const TerminalRecord* FarEndExchange::find_record(TerminalId terminal, Tick tick) const {
   for (const FarEnd& end : far_ends_) {
-    const FarEndRecord& message = end.messages[get_slot(tick, end.messages.size())];
-    if (end.member.terminal == terminal && message.tick == tick) {
-      return &message.record;
+    if (end.member.terminal == terminal && end.ticks[get_slot(tick)] == tick) {
+      return &end.records[get_slot(tick)];
     }
   }
   return nullptr;

@@ -57,7 +57,7 @@ Tick FrameSender::get_next_send_tick(Tick tick) const {
                                                         : get_next_idle_tick(tick - idle_delay_) + idle_delay_;
 }
 
-void FrameSender::on_tick(Tick tick, Urgency urgency, Epoch epoch, Timestamp now) {
+void FrameSender::on_tick(Tick tick, Epoch epoch, Timestamp now) {
   frame_.epoch = epoch;
   if (!is_streaming(tick) || tick != last_tick_ + 1ms || tick - 1ms * int{kMaxFrameTickCount} >= first_queued_tick_) {
     due_priority_ = Priority::periodic;
@@ -68,7 +68,7 @@ void FrameSender::on_tick(Tick tick, Urgency urgency, Epoch epoch, Timestamp now
       get_next_idle_tick(std::max(tick - 1ms - idle_delay_, last_tick_ < tick ? last_tick_ : Tick{}));
   if (is_streaming(tick)) {
     queue_records(std::min(idle_tick, tick), tick);
-    raise_priorities(tick, urgency);
+    raise_priorities(tick);
     // A fixed phase for each substation keeps an area's periodic frames from arriving together after an onset.
     const std::int64_t period_ms = std::clamp<std::int64_t>(area_.timing.max_frame_hold / 1ms, 1, kMaxBlockTickCount);
     const std::int64_t tick_number = tick.time_since_epoch().count();
@@ -104,14 +104,17 @@ bool FrameSender::is_open_end(TerminalId terminal) const {
                              [&](const OpenEndList& ends) { return std::ranges::count(as_span(ends), terminal) > 0; });
 }
 
-void FrameSender::raise_priorities(Tick tick, Urgency urgency) {
+void FrameSender::raise_priorities(Tick tick) {
   const std::span<const TerminalRecord> records = station_.history.find_records(tick);
-  is_critical_ |= urgency == Urgency::critical;
   for (Terminal& terminal : terminals_) {
     if (terminal.config->remote_substations.empty()) {
       continue;
     }
-    if (station_.urgency_detector.is_facing_fault(terminal.index) || is_open_end(terminal.config->id)) {
+    const Urgency urgency = station_.urgency_detector.get_urgency(terminal.index);
+    is_critical_ |= urgency == Urgency::critical;
+    // The master needs a commanded branch's frames to prove the persistence to an end that the far ends do not reach.
+    if (urgency >= Urgency::urgent || is_open_end(terminal.config->id) ||
+        station_.far_ends.is_requested(terminal.index, tick)) {
       terminal.priority = Priority::immediate;
     } else if (urgency != Urgency::none) {
       terminal.priority = std::max(terminal.priority, Priority::paced);
@@ -169,22 +172,41 @@ void FrameSender::send_records(Priority priority, Timestamp now) {
       continue;
     }
     terminal.priority = Priority::periodic;
-    Tick first_tick = std::exchange(terminal.first_queued_tick, Tick::max());
-    // The history lacks the ticks before a start or a gap.
-    while (first_tick <= last_tick_) {
-      std::size_t tick_count = 0;
-      for (Tick tick = first_tick; tick <= last_tick_ && !station_.history.find_records(tick).empty(); tick += 1ms) {
-        ++tick_count;
-      }
-      add_blocks(terminal, first_tick, tick_count, priority, now);
-      first_tick += std::chrono::milliseconds(tick_count + 1);
-    }
+    add_stored_records(terminal, std::exchange(terminal.first_queued_tick, Tick::max()), priority, now);
   }
   // A substation that has only breakers in the area sends empty frames, which keep its links supervised.
   if (!frame_.blocks.empty() || (terminals_.empty() && priority == Priority::periodic)) {
     send_frame(priority, now);
   }
   first_queued_tick_ = priority == Priority::periodic ? Tick::max() : first_queued_tick_;
+}
+
+void FrameSender::repeat_records(const RecordRequest& request, Timestamp now) {
+  const Tick last_tick = std::min(request.last_tick, last_tick_);
+  for (Tick first_tick = std::max(request.first_tick, last_tick - RecordRequest::kMaxDuration + 1ms);
+       first_tick <= last_tick; first_tick = frame_.tick + 1ms) {
+    frame_.tick = std::min(last_tick, first_tick + 1ms * int{kMaxFrameTickCount - 1});
+    for (const Terminal& terminal : terminals_) {
+      if (std::ranges::count(as_span(request.terminals), terminal.config->id) > 0) {
+        add_stored_records(terminal, first_tick, Priority::paced, now);
+      }
+    }
+    if (!frame_.blocks.empty()) {
+      send_frame(Priority::paced, now);
+    }
+  }
+}
+
+void FrameSender::add_stored_records(const Terminal& terminal, Tick first_tick, Priority priority, Timestamp now) {
+  // The history lacks the ticks before a start or a gap.
+  while (first_tick <= frame_.tick) {
+    std::size_t tick_count = 0;
+    for (Tick tick = first_tick; tick <= frame_.tick && !station_.history.find_records(tick).empty(); tick += 1ms) {
+      ++tick_count;
+    }
+    add_blocks(terminal, first_tick, tick_count, priority, now);
+    first_tick += std::chrono::milliseconds(tick_count + 1);
+  }
 }
 
 // NOLINTNEXTLINE(misc-no-recursion): each level halves `tick_count`

@@ -11,11 +11,12 @@ class FrameSender {
   FrameSender(StationServices& station, const AreaConfig& area, const std::vector<LocalZone>& zones);
 
   /// Queues or sends the records that are due once the history holds `tick`.
-  void on_tick(Tick tick, Urgency urgency, Epoch epoch, Timestamp now);
+  void on_tick(Tick tick, Epoch epoch, Timestamp now);
   /// Sends the queued records whose priority is due.
   void send_due_frames(Timestamp now);
   /// `heartbeats` are in the order of AreaConfig::masters. They share the next datagram of frames if it has room.
   void queue_heartbeats(const std::array<SubstationHeartbeat, 2>& heartbeats, Timestamp now);
+  void repeat_records(const RecordRequest& request, Timestamp now);
   void discard_frames();
   void extend_streaming(Tick until) { stream_until_ = std::max(stream_until_, until); }
   bool is_streaming(Tick tick) const { return tick < stream_until_ || station_.monitor.is_picked_up(); }
@@ -28,7 +29,7 @@ class FrameSender {
   /// When a terminal's queued records are sent, in ascending order of priority.
   enum class Priority : std::uint8_t {
     periodic,
-    /// They may complete the decision on a weak or overlapping fault.
+    /// Urgency::possible.
     paced,
     immediate
   };
@@ -46,10 +47,12 @@ class FrameSender {
   bool is_open_end(TerminalId terminal) const;
   /// Queues the records from `first_tick` to `last_tick`.
   void queue_records(Tick first_tick, Tick last_tick);
-  void raise_priorities(Tick tick, Urgency urgency);
+  void raise_priorities(Tick tick);
   void raise_zone_priority(const LocalZone& zone, Tick tick, std::span<const TerminalRecord> records);
   /// Sends the queued records of the terminals that have at least `priority`.
   void send_records(Priority priority, Timestamp now);
+  /// Adds the terminal's stored records from `first_tick` to the tick of `frame_`.
+  void add_stored_records(const Terminal& terminal, Tick first_tick, Priority priority, Timestamp now);
   /// Adds the terminal's records of `tick_count` ticks to `frame_`, in as few blocks as its size limit allows.
   void add_blocks(const Terminal& terminal, Tick first_tick, std::size_t tick_count, Priority priority, Timestamp now);
   TrafficClass select_traffic_class(Priority priority) const;

@@ -76,6 +76,10 @@ bool Substation::on_message(const Envelope& envelope, AreaMember* master_area, c
     return station_.far_ends.on_request(envelope.sender, message);
   } else if constexpr (requires { station_.dead_stations.on_message(envelope, message, now_); }) {
     return station_.dead_stations.on_message(envelope, message, now_);
+  } else if constexpr (std::is_same_v<T, RelayRequest>) {
+    return std::ranges::any_of(members_, [&](const auto& member) {
+      return relay_datagram(envelope.sender, member->get_area(), as_span(message.datagram));
+    });
   } else if constexpr (std::is_same_v<T, OrderQuery>) {
     return master_area == nullptr && std::ranges::any_of(members_, [&](const auto& member) {
              return member->on_order_query(envelope.sender, message, now_);
@@ -84,8 +88,6 @@ bool Substation::on_message(const Envelope& envelope, AreaMember* master_area, c
     if constexpr (AlternativeOf<T, ReplicationMessage>) {
       station_.log.on_message(envelope.sender, message);
       return true;
-    } else if constexpr (std::is_same_v<T, RelayRequest>) {
-      return relay_datagram(envelope.sender, master_area->get_area(), as_span(message.datagram));
     } else if constexpr (requires { master_area->on_master_message(envelope, message, now_); }) {
       master_area->on_master_message(envelope, message, now_);
       return true;
@@ -94,10 +96,11 @@ bool Substation::on_message(const Envelope& envelope, AreaMember* master_area, c
   return false;
 }
 
-bool Substation::relay_datagram(NodeId master, const AreaConfig& area, ByteSpan datagram) {
+bool Substation::relay_datagram(NodeId sender, const AreaConfig& area, ByteSpan datagram) {
   const std::optional<DatagramHeader> header = decode_header(datagram);
-  if (!header || header->sender != master || header->receiver == station_.config.id ||
-      !(any_of_equal(area.substations, header->receiver) || any_of_equal(area.tie_substations, header->receiver))) {
+  if (!header || header->sender != sender || header->receiver == station_.config.id ||
+      !is_served(area, header->receiver) ||
+      !(is_master(area, sender) || (is_served(area, sender) && datagram[kHeaderSize] == FarEndRecord::kTypeCode))) {
     return false;
   }
   transport_.send_datagram(header->receiver, datagram, TrafficClass::urgent);
@@ -212,16 +215,15 @@ void Substation::process_measurement(const Measurement& measurement) {
   station_.history.store_records(measurement.tick, records);
   station_.trip_inputs.add_measurement(station_.monitor.get_completed(measurement));
   station_.lockouts.add_measurement(measurement);
-  const Urgency urgency =
-      station_.urgency_detector.detect_urgency(station_.monitor.get_completed(measurement), records);
+  station_.urgency_detector.add_tick(station_.monitor.get_completed(measurement), records);
   for (const auto& member : members_) {
-    member->on_records(measurement.tick, records, urgency, now_);
+    member->on_records(measurement.tick, records, now_);
     if (station_.urgency_detector.is_onset()) {
       member->on_disturbance(now_);
     }
   }
   station_.dead_stations.on_records(station_.monitor.get_completed(measurement), records, now_);
-  station_.far_ends.send_due_records(station_.monitor.get_completed(measurement), station_.history, station_.endpoint,
+  station_.far_ends.send_due_records(measurement.tick, station_.urgency_detector, station_.history, station_.endpoint,
                                      now_);
   station_.recorder.add_tick(station_.monitor.get_completed(measurement), records);
 }
@@ -230,7 +232,7 @@ Timestamp Substation::get_next_deadline() const {
   // Heartbeats and the log need a timer even while the measurement source is silent.
   constexpr Duration kMaxTimerInterval = 18ms;
   Timestamp deadline = now_ + kMaxTimerInterval;
-  Tick required_tick = station_.far_ends.is_command_open(last_read_tick_ + 1ms) ? last_read_tick_ + 1ms : Tick::max();
+  Tick required_tick = station_.far_ends.is_requested(last_read_tick_ + 1ms) ? last_read_tick_ + 1ms : Tick::max();
   required_tick = std::min(required_tick, station_.dead_stations.get_next_send_tick(last_read_tick_, now_));
   for (const auto& member : members_) {
     deadline = std::min(deadline, member->get_next_deadline());

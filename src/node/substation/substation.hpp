@@ -43,7 +43,7 @@ class Substation final : public Node {
   template <class T>
   bool on_message(const Envelope& envelope, AreaMember* master_area, const T& message);
   /// Returns false unless `datagram` is from `master` to another substation of `area`.
-  bool relay_datagram(NodeId master, const AreaConfig& area, ByteSpan datagram);
+  bool relay_datagram(NodeId sender, const AreaConfig& area, ByteSpan datagram);
   /// Keeps a stored order if it was given to an area that the substation has left.
   /// Logs an EpochEntry at the start and with the first epoch.
   void log_epoch();

@@ -4,133 +4,160 @@
 #include <utility>
 
 #include "common/core/phasor_math.hpp"
+#include "protection/measurement/record_encoding.hpp"
+#include "protection/rule/fault_rule.hpp"
 
 namespace wabp {
 namespace {
 
-// journal/frame-packing.md compares other thresholds.
-constexpr double kNearbyFaultVoltagePu = 0.72;
 constexpr int kOnsetTickCount = 2;
-constexpr int kCriticalTickCount = 4;
-
-// Changes in one tick.
 constexpr double kVoltageSlopeChangePu = 0.004;
 constexpr double kCurrentSlopeChangePu = 0.03;
-constexpr double kVoltageStepPu = 0.02;
-/// Summed over the phases. The active power of a resistive fault makes the voltages lag.
-constexpr double kVoltageLagPu = 0.0015;
-constexpr double kForwardCurrentRisePu = 0.04;
-constexpr double kSteepVoltageFallPu = 0.01;
-constexpr double kSteepCurrentRisePu = 0.1;
 
-/// A fault that takes a third of the voltage at a branch's far end; see journal/record-blocks.md.
-constexpr double kFarSlopeChangePu = 0.02;
-/// At a weak end, the voltage changes as much at the terminal as at the far end.
-constexpr double kMinFarToLocalRatio = 0.9;
-constexpr int kFacingTickCount = 6;
+// The changes of the far end's voltage are extrapolated to a cycle, in which a bolted fault makes one of -1 pu.
+constexpr double kCycleTickCount = 20;
+constexpr double kMinFarChangePu = 0.06;
+/// The least change of a bolted fault, whose change opposes the voltage. A resistive fault's change lags it.
+constexpr double kBoltedReachPu = 0.38;
+constexpr double kStrongFarChangePu = 0.3;
+constexpr double kOnsetFarChangePu = 0.3;
+/// A fault's change has a positive part in this direction, relative to the voltage. Its clearing has a negative one.
+constexpr Phasor kFaultDirection{-1, -0.4};
+/// At an end without infeed, the voltage changes as much at the terminal as at the far end.
+constexpr double kMinFarToLocalRatio = 0.99;
+/// The phases with a smaller share of the largest change are not faulted.
+constexpr double kFaultedPhaseRatio = 0.7;
+/// A lower voltage is no reference for an angle.
+constexpr double kMinReferenceVoltagePu = 0.2;
+/// Bridges the ripple of phasors that are estimated from waveforms.
+constexpr int kHoldTickCount = 3;
+constexpr int kCriticalTickCount = 4;
+/// By then, the ends of a faulted branch have exchanged their records and know of its differential.
+constexpr int kMaxUrgentTickCount = 12;
+/// Of a branch whose plan has none. That of a long line makes the element overreach.
+constexpr BranchImpedance kDefaultImpedance{.reactance_pu = 0.2, .zero_sequence_reactance_pu = 0.6};
 
 }  // namespace
 
-UrgencyDetector::UrgencyDetector(const SubstationConfig& config) : voltages_(config.buses.size()) {
-  for (const TerminalConfig& terminal : config.terminals) {
-    const auto is_delayed_zone = [&](const ZoneConfig& zone) {
-      return std::ranges::count(zone.terminals, terminal.id, &ZoneTerminal::terminal) > 0 &&
-             std::max(zone.settings.trip_delay, zone.alternate_settings.value_or(zone.settings).trip_delay) > 0ms;
-    };
-    const BranchImpedance branch = terminal.impedance.value_or(BranchImpedance{});
-    const Phasor impedance{branch.resistance_pu, branch.reactance_pu};
-    const Phasor zero_sequence{branch.zero_sequence_resistance_pu, branch.zero_sequence_reactance_pu};
-    terminals_.push_back({.is_branch = terminal.kind != TerminalKind::feeder,
-                          .has_trip_delay = std::ranges::any_of(config.zones, is_delayed_zone),
-                          .bus_index = static_cast<std::size_t>(
-                              std::ranges::find(config.buses, terminal.bus, &BusConfig::id) - config.buses.begin()),
-                          .impedance = impedance,
-                          .residual_impedance = (zero_sequence - impedance) / 3.0});
-  }
-}
-
-void UrgencyDetector::Trend::add_sample(const ThreePhase& sample) {
-  rise_pu = fall_pu = 0;
-  for (std::size_t phase = 0; phase < sample.size(); ++phase) {
-    const double change_pu = get_magnitude(sample[phase]) - get_magnitude(value[phase]);
-    rise_pu = std::max(rise_pu, change_pu);
-    fall_pu = std::max(fall_pu, -change_pu);
-  }
-  const ThreePhase previous_step = std::exchange(step, subtract_phasors(sample, value));
-  slope_change = subtract_phasors(step, previous_step);
-  slope_change_pu = get_max_magnitude(slope_change);
-  value = sample;
-}
-
-Urgency UrgencyDetector::update_bus(Trend& voltage, const ThreePhase& sample) {
-  voltage.add_sample(sample);
-  if (voltage.slope_change_pu > kVoltageSlopeChangePu) {
-    ticks_since_slope_change_ = 0;
-  }
-  if (voltage.fall_pu > kSteepVoltageFallPu) {
-    return Urgency::critical;
-  }
-  const bool is_urgent = get_min_magnitude(sample) < kNearbyFaultVoltagePu ||
-                         get_max_magnitude(voltage.step) > kVoltageStepPu ||
-                         compute_complex_power(voltage.step, sample).imag() < -kVoltageLagPu;
-  return is_urgent ? Urgency::urgent : Urgency::none;
-}
-
-Urgency UrgencyDetector::update_terminal(Terminal& terminal, const ThreePhase& sample, const TerminalRecord& record) {
-  const unsigned changed_flags =
-      (std::exchange(terminal.flags, record.flags) ^ record.flags) & ~to_underlying(TerminalFlag::undervoltage);
-  bool is_urgent = changed_flags != 0 || record.has_flag(TerminalFlag::bus_unbalanced) ||
-                   record.has_flag(TerminalFlag::breaker_failed);
-  if (terminal.is_branch) {
-    terminal.current.add_sample(sample);
-    if (terminal.current.slope_change_pu > kCurrentSlopeChangePu) {
-      ticks_since_slope_change_ = 0;
+UrgencyDetector::UrgencyDetector(const SubstationConfig& config)
+    : voltages_(config.buses.size()), urgencies_(config.terminals.size()) {
+  for (const ZoneConfig& zone : config.zones) {
+    End end;
+    for (const ZoneTerminal& member : zone.terminals) {
+      const auto terminal = std::ranges::find(config.terminals, member.terminal, &TerminalConfig::id);
+      if (!is_branch_zone(zone) || terminal == config.terminals.end()) {
+        continue;
+      }
+      const auto bus = std::ranges::find(config.buses, terminal->bus, &BusConfig::id);
+      end.terminals.push_back({static_cast<std::size_t>(terminal - config.terminals.begin()),
+                               static_cast<std::size_t>(bus - config.buses.begin())});
+      end.is_remote |= !terminal->remote_substations.empty();
+      const BranchImpedance branch = terminal->impedance.value_or(kDefaultImpedance);
+      end.impedance = {branch.resistance_pu, branch.reactance_pu};
+      end.residual_impedance =
+          (Phasor{branch.zero_sequence_resistance_pu, branch.zero_sequence_reactance_pu} - end.impedance) / 3.0;
     }
-    const bool was_forward = std::exchange(terminal.direction, record.direction) == Direction::forward;
-    const bool is_forward = record.direction == Direction::forward;
-    track_facing_fault(terminal);
-    if (is_forward && terminal.current.rise_pu > kSteepCurrentRisePu) {
-      return Urgency::critical;
+    if (end.is_remote) {
+      ends_.push_back(std::move(end));
     }
-    is_urgent = is_urgent || (terminal.has_trip_delay && record.is_picked_up()) ||
-                (is_forward && (!was_forward || terminal.current.rise_pu > kForwardCurrentRisePu));
   }
-  return is_urgent ? Urgency::urgent : Urgency::none;
 }
 
-/// An incremental distance element. It compares slopes, because a record keeps its direction while an earlier fault
-/// lasts.
-void UrgencyDetector::track_facing_fault(Terminal& terminal) const {
-  const Trend& voltage = voltages_[terminal.bus_index];
-  const ThreePhase& current = terminal.current.slope_change;
-  const Phasor residual_drop = terminal.residual_impedance * (current[0] + current[1] + current[2]);
-  ThreePhase far_change = subtract_phasors(voltage.slope_change, scale_phasors(current, terminal.impedance));
-  for (Phasor& change : far_change) {
-    change -= residual_drop;
+void UrgencyDetector::History::add_value(const ThreePhase& value) {
+  std::shift_right(values.begin(), values.end(), 1);
+  values.front() = value;
+}
+
+ThreePhase UrgencyDetector::History::compute_change() const { return subtract_phasors(values.front(), values.back()); }
+
+double UrgencyDetector::History::compute_slope_change() const {
+  return get_max_magnitude(
+      subtract_phasors(subtract_phasors(values[0], values[1]), subtract_phasors(values[1], values[2])));
+}
+
+/// As a fault's resistance falls, its change of the voltage moves along a half circle from 0 over -0.5 - 0.5j to -1.
+/// A fault beyond the far end makes only a share of that change there, which lies within a smaller circle.
+bool UrgencyDetector::is_fault_building_up(const History& far_voltage, const History& voltage) {
+  constexpr double kScale = kCycleTickCount / kSpanTickCount;
+  const ThreePhase far_changes = far_voltage.compute_change();
+  const double largest_pu = kScale * get_max_magnitude(far_changes);
+  if (largest_pu < kMinFarChangePu ||
+      largest_pu < kMinFarToLocalRatio * kScale * get_max_magnitude(voltage.compute_change())) {
+    return false;
   }
-  const bool is_inception =
-      get_max_magnitude(far_change) > std::max(kFarSlopeChangePu, kMinFarToLocalRatio * voltage.slope_change_pu) &&
-      compute_complex_power(far_change, voltage.value).real() < 0;
-  terminal.remaining_facing_tick_count =
-      is_inception ? kFacingTickCount : std::max(terminal.remaining_facing_tick_count - 1, 0);
+  for (std::size_t phase = 0; phase < far_changes.size(); ++phase) {
+    const Phasor reference = voltage.values.front()[phase];
+    const double reference_pu = get_magnitude(reference);
+    const Phasor change = reference_pu < kMinReferenceVoltagePu
+                              ? Phasor{-kScale * get_magnitude(far_changes[phase])}
+                              : multiply_phasor(far_changes[phase], std::conj(reference)) * (kScale / reference_pu);
+    if (get_magnitude(change) > kFaultedPhaseRatio * largest_pu && project_phasor(change, kFaultDirection) > 0 &&
+        std::norm(change) + kBoltedReachPu * std::min(change.real(), 0.0) > kMinFarChangePu * kMinFarChangePu) {
+      return true;
+    }
+  }
+  return false;
+}
+
+Urgency UrgencyDetector::update_end(End& end, const Measurement& measurement,
+                                    std::span<const TerminalRecord> records) const {
+  ThreePhase current{};
+  bool may_decide = false;
+  for (Terminal& terminal : end.terminals) {
+    const TerminalRecord& record = records[terminal.index];
+    // A record has the currents of the core that its substation trusts.
+    current = add_phasors(current, decode_currents(record.currents));
+    const unsigned changed_flags =
+        (std::exchange(terminal.flags, record.flags) ^ record.flags) & ~to_underlying(TerminalFlag::undervoltage);
+    may_decide |= changed_flags != 0 || record.has_flag(TerminalFlag::bus_unbalanced) ||
+                  record.has_flag(TerminalFlag::breaker_failed) || record.direction == Direction::unpolarized;
+  }
+  end.current.add_value(current);
+  const Phasor residual_drop = multiply_phasor(end.residual_impedance, current[0] + current[1] + current[2]);
+  const ThreePhase drops =
+      add_phasors(scale_phasors(current, end.impedance), {residual_drop, residual_drop, residual_drop});
+  bool is_building_up = false;
+  bool has_onset = false;
+  bool is_strong = false;
+  for (Terminal& terminal : end.terminals) {
+    const History& voltage =
+        voltages_[measurement.terminals[terminal.index].voltage_bus_index.value_or(terminal.bus_index)];
+    terminal.far_voltage.add_value(subtract_phasors(voltage.values.front(), drops));
+    if (is_fault_building_up(terminal.far_voltage, voltage)) {
+      is_building_up = true;
+      is_strong |= kCycleTickCount * get_max_magnitude(terminal.far_voltage.compute_change()) >
+                   kSpanTickCount * kStrongFarChangePu;
+    }
+    // The first ticks of a phasor from waveforms have no meaningful angle.
+    const double slope_change_pu = terminal.far_voltage.compute_slope_change();
+    has_onset |=
+        terminal.far_onsets.detect_onset(measurement.tick, slope_change_pu, kOnsetFarChangePu / kCycleTickCount) &&
+        slope_change_pu > kMinFarToLocalRatio * voltage.compute_slope_change();
+  }
+  end.remaining_tick_count = is_building_up || has_onset ? kHoldTickCount : std::max(end.remaining_tick_count - 1, 0);
+  end.urgent_tick_count = end.remaining_tick_count == 0 ? 0 : (has_onset ? 0 : end.urgent_tick_count) + 1;
+  if (end.urgent_tick_count == 0 || end.urgent_tick_count > kMaxUrgentTickCount) {
+    return may_decide ? Urgency::possible : Urgency::none;
+  }
+  return is_strong && end.urgent_tick_count <= kCriticalTickCount ? Urgency::critical : Urgency::urgent;
 }
 
 bool UrgencyDetector::is_onset() const { return ticks_since_slope_change_ < kOnsetTickCount; }
 
-Urgency UrgencyDetector::detect_urgency(const Measurement& measurement, std::span<const TerminalRecord> records) {
-  ++ticks_since_slope_change_;
-  Urgency urgency = Urgency::none;
+void UrgencyDetector::add_tick(const Measurement& measurement, std::span<const TerminalRecord> records) {
+  bool has_slope_changed = false;
   for (std::size_t index = 0; index < voltages_.size(); ++index) {
-    urgency = std::max(urgency, update_bus(voltages_[index], measurement.buses[index].voltage));
+    voltages_[index].add_value(measurement.buses[index].voltage);
+    has_slope_changed |= voltages_[index].compute_slope_change() > kVoltageSlopeChangePu;
   }
-  for (std::size_t index = 0; index < terminals_.size(); ++index) {
-    urgency =
-        std::max(urgency, update_terminal(terminals_[index], measurement.terminals[index].current, records[index]));
+  for (End& end : ends_) {
+    const Urgency urgency = update_end(end, measurement, records);
+    for (const Terminal& terminal : end.terminals) {
+      urgencies_[terminal.index] = urgency;
+    }
+    has_slope_changed |= end.current.compute_slope_change() > kCurrentSlopeChangePu;
   }
-  steep_tick_count_ = urgency == Urgency::critical ? steep_tick_count_ + 1 : 0;
-  const Urgency lowest = is_onset() ? Urgency::urgent : Urgency::none;
-  const Urgency highest = steep_tick_count_ <= kCriticalTickCount ? Urgency::critical : Urgency::urgent;
-  return std::clamp(urgency, lowest, highest);
+  ticks_since_slope_change_ = has_slope_changed ? 0 : ticks_since_slope_change_ + 1;
 }
 
 }  // namespace wabp

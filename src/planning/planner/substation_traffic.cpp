@@ -14,9 +14,9 @@ constexpr std::size_t kPacketOverheadBytes = 42 + 20 + 8;
 constexpr double kTicksPerSecond = 1000;
 /// In an area of this size, a substation sends its line ends at once at half of a storm's ticks. That share is higher
 /// in a smaller area, where more substations are near each fault.
-constexpr double kHalfUrgentAreaSize = 90;
+constexpr double kHalfUrgentAreaSize = 12;
 /// A typical record's phasors vary by this many units of their mantissas from tick to tick.
-constexpr double kMantissaNoise = 32;
+constexpr double kMantissaNoise = 4;
 
 /// What determines the size of a terminal's block.
 struct BlockShape {

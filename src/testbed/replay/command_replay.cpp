@@ -41,7 +41,8 @@ void CommandReplay::add_tick(NodeId substation, const Measurement& measurement, 
   station.interlock.add_tick(monitor.get_completed(measurement), records, monitor);
   station.history.store_records(measurement.tick, records);
   DatagramSender sender(substation, datagrams_);
-  station.far_ends.send_due_records(monitor.get_completed(measurement), station.history, sender, measurement.tick);
+  station.urgencies.add_tick(monitor.get_completed(measurement), records);
+  station.far_ends.send_due_records(measurement.tick, station.urgencies, station.history, sender, measurement.tick);
 }
 
 void CommandReplay::add_decision(const ZoneConfig& zone, const Window& window, const Evidence& evidence) {

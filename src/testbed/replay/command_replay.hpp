@@ -47,9 +47,10 @@ class CommandReplay {
  private:
   struct Station {
     explicit Station(const SubstationConfig& config)
-        : interlock(config), far_ends(config), history(config.terminals.size()) {}
+        : interlock(config), urgencies(config), far_ends(config), history(config.terminals.size()) {}
 
     PersistenceInterlock interlock;
+    UrgencyDetector urgencies;
     FarEndExchange far_ends;
     RecordHistory history;
   };

@@ -3,6 +3,7 @@
 
 #include "common/wire/frame_decoder.hpp"
 #include "node/area_harness/area_harness.hpp"
+#include "protection/measurement/record_encoding.hpp"
 
 namespace wabp {
 namespace {
@@ -87,6 +88,30 @@ TEST(FrameUrgency, OpenEndOfAnEnergizedLineSendsEachTickAtOnce) {
   }
 }
 
+TEST(FrameUrgency, MasterGetsTheRecordsOfTwoLostPeriodicFramesAgain) {
+  AreaHarness harness("[[event]]\nat_ms = 400\naction = 'fault'\n");
+  harness.run_for(460ms);
+  const Tick start = to_tick(harness.now);
+  const NodeId substation = harness.area.substations.back();
+  std::map<TerminalId, std::set<Tick>> received_ticks;
+  harness.alter_datagram = [&](std::vector<std::uint8_t>& datagram) {
+    const DatagramHeader header = decode_header(datagram).value();
+    if (header.sender != substation || header.receiver != harness.area.masters[0]) {
+      return;
+    }
+    if (header.sent_at >= start + 16ms && header.sent_at < start + 48ms) {
+      datagram.clear();
+    }
+    for_each_record(datagram,
+                    [&](Tick tick, const TerminalRecord& record) { received_ticks[record.terminal].insert(tick); });
+  };
+  harness.run_for(100ms);
+  ASSERT_FALSE(received_ticks.empty());
+  for (const auto& [terminal, ticks] : received_ticks) {
+    EXPECT_EQ(std::distance(ticks.lower_bound(start), ticks.lower_bound(start + 64ms)), 64);
+  }
+}
+
 /// Gives the substation's first bus so many idle feeders that a period takes several datagrams.
 void add_idle_feeders(AreaHarness::Host& host) {
   SubstationConfig& config = host.substation_config;
@@ -132,67 +157,88 @@ TEST(FrameUrgency, StreamSendsEveryTickOfEveryTerminalAndRepeatsOnlyLineEnds) {
   EXPECT_GE(repeated_count, 2);
 }
 
-/// Returns the urgency of each tick while the voltages of a substation with one bus move by `step` for a cycle.
-std::vector<Urgency> detect_ramp_urgencies(Phasor step) {
+/// Returns the urgency of a line end of reactance 0.1 pu in each tick of a cycle in which its voltage and its current
+/// in phase A change by these amounts. The end has `terminal_count` terminals, and `circulating_pu` passes between two.
+std::vector<Urgency> detect_urgencies(Phasor voltage_change, Phasor current_change, std::uint32_t terminal_count = 1,
+                                      Phasor circulating_pu = {}) {
   SubstationConfig config;
   config.buses.resize(1);
+  ZoneConfig& zone = config.zones.emplace_back(ZoneConfig{.kind = ZoneKind::line});
+  for (std::uint32_t id = 0; id < terminal_count; ++id) {
+    config.terminals.push_back({.id = TerminalId{id}, .kind = TerminalKind::line, .remote_substations = {NodeId{9}}});
+    config.terminals.back().impedance = {.reactance_pu = 0.1, .zero_sequence_reactance_pu = 0.1};
+    zone.terminals.push_back({TerminalId{id}, config.id});
+  }
   UrgencyDetector detector(config);
   Measurement measurement{.buses = {{.voltage = {1.0, 1.0, 1.0}}}};
-  for (int index = 0; index < 10; ++index) {
-    detector.detect_urgency(measurement, {});
-  }
+  measurement.terminals.resize(terminal_count);
+  std::vector<TerminalRecord> records(terminal_count);
   std::vector<Urgency> urgencies;
-  for (int index = 0; index < 17; ++index) {
-    measurement.buses[0].voltage[0] += step;
-    urgencies.push_back(detector.detect_urgency(measurement, {}));
+  for (int index = -300; index < 20; ++index) {
+    const double share = std::max(index + 1, 0) / 20.0;
+    measurement.tick += 1ms;
+    measurement.buses[0].voltage[0] = 1.0 + share * voltage_change;
+    records.back().currents = encode_currents<std::int16_t>({-share * circulating_pu}, {});
+    records.front().currents = encode_currents<std::int16_t>({share * (current_change + circulating_pu)}, {});
+    detector.add_tick(measurement, records);
+    urgencies.push_back(detector.get_urgency(0));
   }
-  return urgencies;
+  return {urgencies.end() - 20, urgencies.end()};
 }
 
-/// Returns for how many ticks a line end of reactance 0.1 pu faces a fault that moves its voltage and current by a step
-/// in each tick.
-int count_facing_ticks(double voltage_step_pu, double reactive_current_step_pu) {
-  SubstationConfig config;
-  config.buses.resize(1);
-  config.terminals.push_back({.kind = TerminalKind::line});
-  config.terminals[0].impedance = {.reactance_pu = 0.1, .zero_sequence_reactance_pu = 0.1};
-  UrgencyDetector detector(config);
-  Measurement measurement{.buses = {{.voltage = {1.0, 1.0, 1.0}}}};
-  measurement.terminals.resize(1);
-  int count = 0;
-  for (int index = -10; index < 17; ++index) {
-    if (index >= 0) {
-      measurement.buses[0].voltage[0] += voltage_step_pu;
-      measurement.terminals[0].current[0] += Phasor{0, -reactive_current_step_pu};
-    }
-    detector.detect_urgency(measurement, std::array{TerminalRecord{}});
-    count += index >= 0 && detector.is_facing_fault(0) ? 1 : 0;
-  }
-  return count;
+std::ptrdiff_t count_urgent_ticks(const std::vector<Urgency>& urgencies) {
+  return std::ranges::count_if(urgencies, [](Urgency urgency) { return urgency >= Urgency::urgent; });
 }
 
-TEST(FrameUrgency, OnlyAStrongOrWeakEndOfTheFaultedLineFacesTheFault) {
-  EXPECT_EQ(count_facing_ticks(-0.005, 0.5), 6);
-  EXPECT_EQ(count_facing_ticks(-0.05, 0), 6);
-  // The fault is far beyond the line, or behind the terminal.
-  EXPECT_EQ(count_facing_ticks(-0.005, 0.1), 0);
-  EXPECT_EQ(count_facing_ticks(-0.05, -0.2), 0);
-}
-
-TEST(FrameUrgency, DistantBoltedFaultIsUrgentOnlyAtItsOnset) {
-  std::vector expected(17, Urgency::none);
-  expected[0] = expected[1] = Urgency::urgent;
-  EXPECT_EQ(detect_ramp_urgencies({-0.008, 0}), expected);
-}
-
-TEST(FrameUrgency, ResistiveFaultIsUrgentWhileItBuildsUp) {
-  EXPECT_EQ(detect_ramp_urgencies({0, -0.002}), std::vector(17, Urgency::urgent));
-}
-
-TEST(FrameUrgency, NearbyFaultIsCriticalAndThenUrgent) {
-  std::vector expected(17, Urgency::urgent);
+TEST(FrameUrgency, StrongFaultIsCriticalAndThenUrgentUntilTheEndsHaveExchangedRecords) {
+  std::vector expected(20, Urgency::none);
+  std::fill_n(expected.begin(), 12, Urgency::urgent);
   std::fill_n(expected.begin(), 4, Urgency::critical);
-  EXPECT_EQ(detect_ramp_urgencies({-0.05, 0}), expected);
+  EXPECT_EQ(detect_urgencies(-0.3, {0, -10}), expected);
+}
+
+TEST(FrameUrgency, EndWithoutInfeedAndResistiveFaultAreUrgent) {
+  EXPECT_EQ(count_urgent_ticks(detect_urgencies(-0.9, {})), 12);
+  EXPECT_EQ(count_urgent_ticks(detect_urgencies({0, -0.04}, 0.8)), 12);
+}
+
+TEST(FrameUrgency, DistantFaultIsNotUrgentAlthoughItChangesMoreThanAResistiveOne) {
+  EXPECT_EQ(count_urgent_ticks(detect_urgencies(-0.08, {0, -1.5})), 0);
+}
+
+TEST(FrameUrgency, FaultBehindTheEndIsNotUrgent) { EXPECT_EQ(count_urgent_ticks(detect_urgencies(-0.9, {0, 4})), 0); }
+
+TEST(FrameUrgency, CurrentBetweenTheTwoBreakersOfAnEndIsNotUrgent) {
+  EXPECT_EQ(count_urgent_ticks(detect_urgencies(-0.1, {}, 2, {0, -10})), 0);
+  EXPECT_EQ(count_urgent_ticks(detect_urgencies(-0.1, {0, -10}, 2, {0, 10})), 12);
+}
+
+/// Returns the longest time from a record's tick to its first datagram, in the 40 ms that precede a delayed trip.
+std::map<TerminalId, Duration> measure_holds_before_delayed_trip(AreaHarness& harness) {
+  harness.run_for(460ms);
+  std::map<TerminalId, Duration> max_ages;
+  harness.alter_datagram = [&](const std::vector<std::uint8_t>& datagram) {
+    const Timestamp sent_at = decode_header(datagram).value().sent_at;
+    for_each_record(datagram, [&](Tick tick, const TerminalRecord& record) {
+      max_ages[record.terminal] = std::max(max_ages[record.terminal], sent_at - tick);
+    });
+  };
+  harness.run_for(40ms);
+  harness.alter_datagram = {};
+  return max_ages;
+}
+
+TEST(FrameUrgency, OnlyTheFaultedLineSendsEachTickAtOnceDuringATripDelay) {
+  AreaHarness harness("[protection]\ntrip_delay_ms = 120\n[[event]]\nat_ms = 400\naction = 'fault'\n");
+  const std::map<TerminalId, Duration> max_ages = measure_holds_before_delayed_trip(harness);
+  harness.run_for(100ms);
+  const ZoneId zone = harness.read_entries<DecisionEntry>(harness.get_holder()).at(0).decision.window.zone;
+  const auto& members = harness.plan.zones.at(to_underlying(zone)).terminals;
+  ASSERT_GT(max_ages.size(), members.size());
+  for (const auto& [terminal, max_age] : max_ages) {
+    EXPECT_EQ(max_age<2ms, std::ranges::count(members, terminal, &ZoneTerminal::terminal)> 0)
+        << "terminal " << to_underlying(terminal);
+  }
 }
 
 }  // namespace

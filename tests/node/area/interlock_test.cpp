@@ -118,6 +118,21 @@ TEST_F(InterlockTest, LaterEvidenceReleasesEndsThatCannotReachEachOther) {
   }
 }
 
+TEST_F(InterlockTest, RelayedRecordsReleaseTheFirstCommandWhenTheDirectPathIsSlow) {
+  AreaHarness reference(kFaultEvent);
+  reference.run_for(600ms);
+  const DecisionEntry decision = reference.read_entries<DecisionEntry>(reference.get_holder()).at(0);
+  const auto& ends = plan.zones.at(to_underlying(decision.decision.window.zone)).terminals;
+  extra_delays[{ends.at(0).substation, ends.at(1).substation}] = 50ms;
+  extra_delays[{ends.at(1).substation, ends.at(0).substation}] = 50ms;
+  run_for(600ms);
+  const std::vector<CommandEntry> executions = find_commands(Verdict::executed);
+  ASSERT_EQ(executions.size(), 2);
+  for (const CommandEntry& execution : executions) {
+    EXPECT_EQ(execution.evidence.tick, decision.evidence.tick);
+  }
+}
+
 /// Until then, the measurements of the silent end equal those of a pulse.
 TEST_F(InterlockTest, EndThatFallsSilentAfterTheDecisionMakesTheOtherEndLate) {
   run_for(inception + 5ms - now);

@@ -86,12 +86,12 @@ event = [{{at_ms = 300, action = "shadow_on", duration_ms = 260}},
          {{at_ms = {}, action = "cut", target = "holder", one_way = true, duration_ms = 30}},
          {{at_ms = 657, action = "fault", relation = "adjacent", relative_to = "uncleared"}}, {}]
 )";
-  constexpr std::string_view kFrameGapEvent = R"({at_ms = 500, action = "cut", target = "standby", duration_ms = 25})";
-  for (const std::string& control : {fmt::format(kScenario, 657, ""), fmt::format(kScenario, 645, kFrameGapEvent)}) {
+  constexpr std::string_view kFrameGapEvent = R"({at_ms = 500, action = "cut", target = "standby", duration_ms = 60})";
+  for (const std::string& control : {fmt::format(kScenario, 666, ""), fmt::format(kScenario, 645, kFrameGapEvent)}) {
     EXPECT_EQ(simulate_checked_scenario(control).report.faults.at(1).outcome, FaultOutcome::on_time) << control;
   }
 
-  const SimulatedRun run = simulate_checked_scenario(fmt::format(kScenario, 657, kFrameGapEvent));
+  const SimulatedRun run = simulate_checked_scenario(fmt::format(kScenario, 666, kFrameGapEvent));
   EXPECT_EQ(run.report.handovers.size(), 1);
   const FaultOutcome outcome = run.report.faults.at(1).outcome;
   EXPECT_THAT(outcome, testing::AnyOf(FaultOutcome::on_time, FaultOutcome::late));
