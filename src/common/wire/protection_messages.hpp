@@ -43,8 +43,8 @@ struct Frame {
 /// From a master to a substation, which sends these records again as frames.
 struct RecordRequest {
   static constexpr std::uint8_t kTypeCode = 13;
-  /// The records of an earlier tick would arrive too late for the master's store.
-  static constexpr std::chrono::milliseconds kMaxDuration = 48ms;
+  /// A record that is older than this, relative to its substation's latest, could displace one in the master's store.
+  static constexpr std::chrono::milliseconds kMaxAge = 60ms;
   Tick first_tick;
   Tick last_tick;
   StaticVector<TerminalId, kMaxFrameBlocks> terminals;

@@ -150,9 +150,7 @@ void Master::dispatch_substation_messages(ByteSpan datagram, const Envelope& env
   std::optional<Epoch> reported_epoch;
   const auto on_frame_message = [&](const Frame& frame) {
     frame_scheduler_.submit_frame(link_index, frame, envelope.received_at, detect_urgency(envelope.sender, frame));
-    if (const std::optional<RecordRequest> request = gap_detector_.detect_gaps(envelope.sender, frame)) {
-      endpoint_.send_message(envelope.sender, *request, now_);
-    }
+    gap_detector_.on_frame(envelope, frame, now_);
     reported_epoch = frame.epoch;
     return true;
   };
@@ -330,6 +328,7 @@ void Master::on_timer(const ClockReading& clock, Timestamp drained_until) {
   process_refusals(evaluated_until);
   coverage_.on_timer(clock, reported_until_, engine_.get_last_disturbance_tick(),
                      clock_monitor_.is_approximately_right(), authority_);
+  gap_detector_.on_timer(now_, drained_until);
   send_heartbeats();
   trace_recorder_.on_timer(evaluated_until);
   process_log();

@@ -84,7 +84,7 @@ class Master final : public Node, private DecisionListener, private FrameEvaluat
   OrderReplicator orders_;
   RefusalCoordinator refusals_;
   CoverageRecorder coverage_;
-  GapDetector gap_detector_{config_.zones};
+  GapDetector gap_detector_{config_.zones, endpoint_};
   FrameScheduler frame_scheduler_;
   FrameDecoder frame_decoder_;
   BlockStore blocks_{config_.zones};

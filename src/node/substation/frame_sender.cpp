@@ -183,8 +183,8 @@ void FrameSender::send_records(Priority priority, Timestamp now) {
 
 void FrameSender::repeat_records(const RecordRequest& request, Timestamp now) {
   const Tick last_tick = std::min(request.last_tick, last_tick_);
-  for (Tick first_tick = std::max(request.first_tick, last_tick - RecordRequest::kMaxDuration + 1ms);
-       first_tick <= last_tick; first_tick = frame_.tick + 1ms) {
+  for (Tick first_tick = std::max(request.first_tick, last_tick_ - RecordRequest::kMaxAge); first_tick <= last_tick;
+       first_tick = frame_.tick + 1ms) {
     frame_.tick = std::min(last_tick, first_tick + 1ms * int{kMaxFrameTickCount - 1});
     for (const Terminal& terminal : terminals_) {
       if (std::ranges::count(as_span(request.terminals), terminal.config->id) > 0) {

@@ -88,18 +88,22 @@ TEST(FrameUrgency, OpenEndOfAnEnergizedLineSendsEachTickAtOnce) {
   }
 }
 
-TEST(FrameUrgency, MasterGetsTheRecordsOfTwoLostPeriodicFramesAgain) {
+/// The parameter is the number of consecutive datagrams that are lost.
+class LostFrameTest : public testing::TestWithParam<int> {};
+
+TEST_P(LostFrameTest, MasterGetsTheRecordsAgain) {
   AreaHarness harness("[[event]]\nat_ms = 400\naction = 'fault'\n");
   harness.run_for(460ms);
   const Tick start = to_tick(harness.now);
   const NodeId substation = harness.area.substations.back();
   std::map<TerminalId, std::set<Tick>> received_ticks;
+  int loss_count = 0;
   harness.alter_datagram = [&](std::vector<std::uint8_t>& datagram) {
     const DatagramHeader header = decode_header(datagram).value();
     if (header.sender != substation || header.receiver != harness.area.masters[0]) {
       return;
     }
-    if (header.sent_at >= start + 16ms && header.sent_at < start + 48ms) {
+    if (header.sent_at >= start + 16ms && datagram[kHeaderSize] == Frame::kTypeCode && loss_count++ < GetParam()) {
       datagram.clear();
     }
     for_each_record(datagram,
@@ -111,6 +115,8 @@ TEST(FrameUrgency, MasterGetsTheRecordsOfTwoLostPeriodicFramesAgain) {
     EXPECT_EQ(std::distance(ticks.lower_bound(start), ticks.lower_bound(start + 64ms)), 64);
   }
 }
+
+INSTANTIATE_TEST_SUITE_P(BurstLengths, LostFrameTest, testing::Values(1, 2, 4));
 
 /// Gives the substation's first bus so many idle feeders that a period takes several datagrams.
 void add_idle_feeders(AreaHarness::Host& host) {
