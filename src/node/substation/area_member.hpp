@@ -30,8 +30,8 @@ class AreaMember {
   void on_master_message(const Envelope& envelope, const PathProbe& /*probe*/, Timestamp now) {
     station_.endpoint.send_message(envelope.sender, PathProbe{}, now);
   }
-  void on_master_message(const Envelope& /*envelope*/, const RecordRequest& request, Timestamp now) {
-    frame_sender_.repeat_records(request, now);
+  void on_master_message(const Envelope& envelope, const RecordRequest& request, Timestamp now) {
+    frame_sender_.repeat_records(envelope.sender, request, now);
   }
   void on_master_message(const Envelope& envelope, const OrderSync& message, Timestamp now);
   void on_master_message(const Envelope& envelope, const TripTest& test, Timestamp now);

@@ -10,6 +10,9 @@ namespace {
 
 /// See journal/record-blocks.md.
 constexpr int kCriticalCopyCount = 2;
+/// 0.2 Mbit/s, after a burst of this many bytes.
+constexpr Duration kRepeatTimePerByte = 40us;
+constexpr int kMaxRepeatBurstSize = 8000;
 /// Paced records are sent at multiples of this many ticks, so those of a line's ends wait for the same tick.
 constexpr std::int64_t kPacingTickCount = 2;
 
@@ -181,18 +184,22 @@ void FrameSender::send_records(Priority priority, Timestamp now) {
   first_queued_tick_ = priority == Priority::periodic ? Tick::max() : first_queued_tick_;
 }
 
-void FrameSender::repeat_records(const RecordRequest& request, Timestamp now) {
+void FrameSender::repeat_records(NodeId master, const RecordRequest& request, Timestamp now) {
+  requesting_master_ = master;
+  // The upper limit follows a backward clock step.
+  repeat_time_ = std::clamp(repeat_time_, now, now + 2 * kMaxRepeatBurstSize * kRepeatTimePerByte);
   const Tick last_tick = std::min(request.last_tick, last_tick_);
   for (Tick first_tick = std::max(request.first_tick, last_tick_ - RecordRequest::kMaxAge); first_tick <= last_tick;
        first_tick = frame_.tick + 1ms) {
     frame_.tick = std::min(last_tick, first_tick + 1ms * int{kMaxFrameTickCount - 1});
     for (const Terminal& terminal : terminals_) {
-      if (std::ranges::count(as_span(request.terminals), terminal.config->id) > 0) {
-        add_stored_records(terminal, first_tick, Priority::paced, now);
+      if (repeat_time_ < now + kMaxRepeatBurstSize * kRepeatTimePerByte &&
+          std::ranges::count(as_span(request.terminals), terminal.config->id) > 0) {
+        add_stored_records(terminal, first_tick, Priority::repeated, now);
       }
     }
     if (!frame_.blocks.empty()) {
-      send_frame(Priority::paced, now);
+      send_frame(Priority::repeated, now);
     }
   }
 }
@@ -261,6 +268,11 @@ void FrameSender::send_frame(Priority priority, Timestamp now) {
   frame_.is_urgent = priority == Priority::immediate;
   frame_encoder.write_with_type_code(frame_);
   frame_.blocks.clear();
+  if (priority == Priority::repeated) {
+    repeat_time_ += static_cast<int>(frame_encoder.get_size()) * kRepeatTimePerByte;
+    station_.endpoint.send_payload(requesting_master_, frame_encoder.get_bytes(), TrafficClass::bulk, now);
+    return;
+  }
   TrafficClass traffic_class = select_traffic_class(priority);
   for (int count = priority == Priority::immediate && is_critical_ ? kCriticalCopyCount : 1; count > 0; --count) {
     for (std::size_t index = 0; index < area_.masters.size(); ++index) {

@@ -16,7 +16,8 @@ class FrameSender {
   void send_due_frames(Timestamp now);
   /// `heartbeats` are in the order of AreaConfig::masters. They share the next datagram of frames if it has room.
   void queue_heartbeats(const std::array<SubstationHeartbeat, 2>& heartbeats, Timestamp now);
-  void repeat_records(const RecordRequest& request, Timestamp now);
+  /// Keeps to a small rate, because a congested link also causes requests.
+  void repeat_records(NodeId master, const RecordRequest& request, Timestamp now);
   void discard_frames();
   void extend_streaming(Tick until) { stream_until_ = std::max(stream_until_, until); }
   bool is_streaming(Tick tick) const { return tick < stream_until_ || station_.monitor.is_picked_up(); }
@@ -28,6 +29,8 @@ class FrameSender {
  private:
   /// When a terminal's queued records are sent, in ascending order of priority.
   enum class Priority : std::uint8_t {
+    /// Only for `requesting_master_`.
+    repeated,
     periodic,
     /// Urgency::possible.
     paced,
@@ -71,6 +74,9 @@ class FrameSender {
   Tick last_tick_;
   Tick first_queued_tick_ = Tick::max();
   Frame frame_;
+  NodeId requesting_master_{};
+  /// Theoretical arrival time of the generic cell rate algorithm, for the bytes of repeated records.
+  Timestamp repeat_time_;
   std::optional<std::array<SubstationHeartbeat, 2>> heartbeats_;
   /// The lowest priority that send_due_frames() sends.
   Priority due_priority_ = Priority::immediate;

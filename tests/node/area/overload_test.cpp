@@ -52,7 +52,7 @@ class OverloadTest : public testing::Test, protected AreaHarness {
   OverloadTest() : AreaHarness("[[event]]\nat_ms = 4000\naction = 'fault'\ntype = 'abc'\n") {}
 };
 
-TEST_F(OverloadTest, SaturatedMastersRefuseAFaultAndReplicateWithinASecond) {
+TEST_F(OverloadTest, SaturatedMastersReportAFaultAndReplicateWithinASecond) {
   for (const NodeId master : area.masters) {
     get_host(master).process = std::make_unique<SlowMaster>(std::move(get_host(master).process));
   }
@@ -64,6 +64,12 @@ TEST_F(OverloadTest, SaturatedMastersRefuseAFaultAndReplicateWithinASecond) {
     for (const RefusalEntry& entry : read_entries<RefusalEntry>(master)) {
       if (entry.refusal.window.zone == faulted_zone) {
         reporters.push_back(entry.reporter);
+      }
+    }
+    // The urgent frames of both ends may be among the few that are not shed.
+    for (const OutcomeEntry& entry : read_entries<OutcomeEntry>(master)) {
+      if (entry.window.zone == faulted_zone && entry.outcome == Outcome::late) {
+        reporters.push_back(entry.master);
       }
     }
     EXPECT_THAT(reporters, testing::IsSupersetOf(area.masters));
