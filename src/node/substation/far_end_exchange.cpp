@@ -15,6 +15,9 @@ constexpr Duration kReplyTime = 10ms;
 /// kLatestTickCount ticks apart.
 constexpr int kFirstBlockTickCount = 10;
 constexpr int kLaterBlockTickCount = kLatestTickCount + 1;
+/// Between blocks while no differential is known. A fault near a large substation makes all of its neighbors send to
+/// it.
+constexpr Duration kUnsolicitedInterval = 3ms;
 constexpr int kOperatePercent = 100;
 
 std::size_t get_slot(Tick tick) {
@@ -78,13 +81,14 @@ void FarEndExchange::send_due_records(Tick tick, const UrgencyDetector& urgencie
                                       MessageSender& sender, Timestamp now) {
   last_tick_ = tick;
   for (LocalEnd& end : local_ends_) {
-    if (urgencies.get_urgency(end.terminal_index) < Urgency::urgent && !end.is_requested(tick)) {
+    const Duration pause = std::chrono::abs(tick - end.last_sent_tick);
+    const bool is_urgent = urgencies.get_urgency(end.terminal_index) >= Urgency::urgent;
+    if (!end.is_requested(tick) && !(is_urgent && pause >= kUnsolicitedInterval)) {
       continue;
     }
-    const bool follows_pause = std::exchange(end.last_sent_tick, tick) != tick - 1ms;
-    const Message message =
-        FarEndRecord{tick, encode_latest_records(history, end.terminal_index, tick,
-                                                 follows_pause ? kFirstBlockTickCount : kLaterBlockTickCount)};
+    end.last_sent_tick = tick;
+    const int tick_count = pause > kUnsolicitedInterval ? kFirstBlockTickCount : kLaterBlockTickCount;
+    const Message message = FarEndRecord{tick, encode_latest_records(history, end.terminal_index, tick, tick_count)};
     for (const NodeId destination : end.destinations) {
       sender.send_message(destination, message, now);
       // The direct path may be losing datagrams, or may have fallen with the faulted line.
