@@ -63,3 +63,13 @@ Not chosen: tripping the busbar that is faulted under both explanations, and lea
 - A selector whose input has failed closes under 30 ms before the fault, and carries none of the fault's current. The load then still shows no tie. Refusing by the fault's currents alone would refuse most faults, since all infeeds have nearly the same angle. `BusbarTieThatClosed2MsBeforeAndReadsOpen` is expected to fail.
 - A coupler's path with under 1.5 times a selector's impedance, or a busbar long enough that other bays' currents matter, can hide a tie that reads open.
 - After a missed transfer, any later change of an input in that double busbar ends the suspicion.
+
+## What the final campaign found
+
+The first 10,700 faults of `station_failures` (from seed 3700000) had three violations, each now a test.
+
+| Seed | Finding | Cause and change |
+|---|---|---|
+| 3700320 | A trip omitted a breaker | A tie that read open carried as much as another bay, so moving that bay explained the currents. The loop's law now takes the tie's measured current, not only zero, and a bay is moved only if no tie fits |
+| 3700132 | A healthy bus tripped | A core failed and was repaired under 0.15 pu, too little to take it back into use. The other core then opened, and was trusted alone. An exclusion now ends if the cores have agreed for 0.1 s and then differ, unless the excluded one reads less. Lowering the load needed for a recovery would only have moved the limit |
+| 3700125 | A stuck coupler had no row | Another fault took its current for 370 ms. A returning current is refused only while the bus is unbalanced, and a coupler's own section never is. It now takes that state from the double busbar |

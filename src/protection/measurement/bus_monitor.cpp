@@ -258,7 +258,8 @@ BusConditions BusMonitor::assess_conditions(const BusMeasurement& bus, const Ref
           .is_voltage_disturbed = is_voltage_disturbed,
           .has_failed_vt = has_failed_vt_,
           .has_two_cores = has_two_cores_,
-          .verdict = has_two_cores_ ? two_cores_.get_verdict() : one_core_.assess_bus(sample_, has_failed_vt_)};
+          .verdict = has_two_cores_ ? two_cores_.get_verdict() : one_core_.assess_bus(sample_, has_failed_vt_),
+          .is_coupled_zone_unbalanced = is_coupled_zone_unbalanced_};
 }
 
 /// A real loss of voltage changes the load currents.

@@ -19,6 +19,8 @@ class BusMonitor {
 
   /// Makes the monitor read the VT of another busbar of its double busbar.
   void set_voltage_bus(std::size_t bus_index) { bus_index_ = bus_index; }
+  /// See BusConditions::is_coupled_zone_unbalanced.
+  void set_coupled_zone_unbalanced(bool is_unbalanced) { is_coupled_zone_unbalanced_ = is_unbalanced; }
   std::size_t get_voltage_bus() const { return bus_index_; }
 
   /// `records` holds the substation's records of the previous call, and `taps` an element for each.
@@ -83,6 +85,7 @@ class BusMonitor {
   /// The bus section's mismatch has not been seen to flow since its quality was last bad.
   bool is_mismatch_unconfirmed_ = false;
   bool has_failed_vt_ = false;
+  bool is_coupled_zone_unbalanced_ = false;
 };
 
 }  // namespace wabp

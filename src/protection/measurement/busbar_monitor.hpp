@@ -28,6 +28,10 @@ class BusbarMonitor {
   /// is unknown is not flagged as proven, so it is refused.
   void update_records(const Measurement& measurement, std::span<TerminalRecord> records);
 
+  /// Returns whether the currents of all bays do not sum to zero. `records` must be those of update_records().
+  bool is_zone_unbalanced(std::span<const TerminalRecord> records) const {
+    return find_leading_record(records) != nullptr;
+  }
   /// Returns since when the load currents have contradicted the position inputs, or have left an unloaded bay's in
   /// doubt; otherwise Tick::max().
   Tick get_mismatch_start() const { return std::min(mismatch_start_, unreported_switching_start_); }

@@ -26,6 +26,8 @@ constexpr double kMinOverrulingImpedanceRatio = 0.5;
 constexpr double kMaxCouplerImpedanceRatio = 20;
 /// Of the tolerance of a sum: what the errors of linear CTs can hide of a tie's current.
 constexpr double kTieErrorShare = 0.5;
+/// Of a tie's current: the error if the impedances of its two selectors differ by half.
+constexpr double kSelectorMismatchRatio = 0.25;
 
 /// Busbars that bays tie to each other, or a bay that is on no busbar.
 struct BusbarPart {
@@ -177,22 +179,22 @@ struct ImpedanceRatios {
 
   bool is_empty() const { return lowest > highest; }
 
-  /// Keeps the ratios at which a tie carries at most `tie_pu`. It takes half of the difference between `bay_current`
-  /// and the ratio times `coupler_current`, which both enter the bay's busbar.
-  void restrict_to_idle_tie(Phasor bay_current, Phasor coupler_current, double tie_pu) {
+  /// Keeps the ratios at which the voltages around the loop of a tie and a coupler sum to zero. `selector_current` is
+  /// the sum over both selectors, and `error_pu` bounds the error of each.
+  void restrict_to_loop(Phasor selector_current, Phasor coupler_current, double error_pu) {
     const double norm = std::max(std::norm(coupler_current), std::numeric_limits<double>::epsilon());
-    const double center = project_phasor(bay_current, coupler_current) / norm;
-    const double squared_radius = center * center + (4 * tie_pu * tie_pu - std::norm(bay_current)) / norm;
+    const double center = project_phasor(selector_current, coupler_current) / norm;
+    const double squared_radius = center * center + (4 * error_pu * error_pu - std::norm(selector_current)) / norm;
     lowest = std::max(lowest, center - std::sqrt(std::max(squared_radius, 0.0)));
     highest = squared_radius < 0 ? 0 : std::min(highest, center + std::sqrt(squared_radius));
   }
 };
 
-/// A closed selector carries no current while its bay's and a coupler's currents are in the ratio of their paths'
-/// impedances, as those of parallel circuits can be. Returns whether one ratio fits the load and the fault, so that
-/// `bay`, which `connections` have on one busbar, may be on `other_busbar` too. `healthy` is the part of either busbar.
-bool may_tie_be_idle(const BusbarLayout& layout, const BusbarEvidence& evidence, const BayConnections& connections,
-                     std::size_t bay, std::size_t other_busbar, const BusbarPart& healthy) {
+/// Returns whether `bay` may be on `other_busbar` too, and not only on that of `connections`: one ratio of impedances
+/// must fit the load and the fault. Such a tie carries the sum of `healthy`, which is the part of either busbar. That
+/// is zero while the bay's and the coupler's currents are in this ratio, as those of parallel circuits can be.
+bool may_be_tied(const BusbarLayout& layout, const BusbarEvidence& evidence, const BayConnections& connections,
+                 std::size_t bay, std::size_t other_busbar, const BusbarPart& healthy) {
   if ((evidence.separate_busbars[other_busbar] & connections[bay]).any()) {
     return false;
   }
@@ -206,10 +208,11 @@ bool may_tie_be_idle(const BusbarLayout& layout, const BusbarEvidence& evidence,
       for (std::size_t phase = 0; phase < sum.current.size(); ++phase) {
         const Phasor bay_current = (*reference)[bay][core][phase] - (*currents)[bay][core][phase];
         const Phasor coupler_current = (*currents)[coupler][core][phase] - (*reference)[coupler][core][phase];
-        // A larger sum is that of a failed core.
-        const double residual_pu = std::min(get_magnitude(sum.current[phase]), sum.tolerances_pu[phase]);
-        ratios.restrict_to_idle_tie(bay_current, sign * coupler_current,
-                                    residual_pu + kTieErrorShare * sum.tolerances_pu[phase]);
+        // From the other busbar to the bay.
+        const Phasor tie_current = healthy.busbars[other_busbar] ? -sum.current[phase] : sum.current[phase];
+        ratios.restrict_to_loop(
+            bay_current + 2.0 * tie_current, sign * coupler_current,
+            kTieErrorShare * sum.tolerances_pu[phase] + kSelectorMismatchRatio * get_magnitude(tie_current));
       }
     }
     return !ratios.is_empty();
@@ -253,9 +256,30 @@ bool may_have_hidden_tie(const BusbarLayout& layout, const BusbarEvidence& evide
         tied[bay].set(busbar);
         if ((others & layout.bays[bay].selectable_busbars)[busbar] &&
             count_moved_bays(tied, evidence.connections) <= 1 &&
-            may_tie_be_idle(layout, evidence, selection.connections, bay, busbar, part)) {
+            may_be_tied(layout, evidence, selection.connections, bay, busbar, part)) {
           return true;
         }
+      }
+    }
+  }
+  return false;
+}
+
+/// Returns whether a closed selector that reads open can be what unbalances the reference.
+bool may_tie_carry_mismatch(const BusbarLayout& layout, const BusbarEvidence& evidence) {
+  const BusbarParts parts = divide_busbars(layout, evidence.connections);
+  for (std::size_t bay = 0; bay < layout.bays.size(); ++bay) {
+    const BusbarSet others = layout.bays[bay].selectable_busbars & ~evidence.connections[bay];
+    for (std::size_t busbar = 0; evidence.connections[bay].any() && busbar < layout.busbar_count; ++busbar) {
+      BayConnections tied = evidence.connections;
+      tied[bay].set(busbar);
+      const auto fits_as_healthy = [&](const BusbarPart& part) {
+        return (part.busbars & tied[bay]).any() &&
+               may_be_tied(layout, evidence, evidence.connections, bay, busbar, part);
+      };
+      if (others[busbar] && are_busbars_balanced(layout, tied, evidence.reference) &&
+          std::ranges::any_of(parts, fits_as_healthy)) {
+        return true;
       }
     }
   }
@@ -301,6 +325,7 @@ std::optional<BusbarSelection> reconcile_selections(const BusbarLayout& layout, 
       corrected = other;
     }
   });
+  is_ambiguous |= corrected && !fits_reference && may_tie_carry_mismatch(layout, evidence);
   const std::optional<BusbarSelection> selection = corrected ? corrected : read;
   return is_ambiguous || !selection || may_have_hidden_tie(layout, evidence, *selection) ? std::nullopt : selection;
 }

@@ -120,6 +120,9 @@ void StationMonitor::update_bus_records(const Measurement& measurement, bool is_
   }
   for (BusbarMonitor& busbars : busbars_) {
     busbars.update_records(measurement, records_);
+    for (const std::size_t index : busbars.get_bus_indices().subspan(1)) {
+      buses_[index].set_coupled_zone_unbalanced(busbars.is_zone_unbalanced(records_));
+    }
   }
 }
 

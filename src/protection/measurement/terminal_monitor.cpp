@@ -200,9 +200,10 @@ void TerminalMonitor::update_record(const TerminalInput& input, TerminalRecord& 
   const BusConditions& bus = input.bus;
   const ThreePhase superimposed_current = subtract_phasors(measurement.current, input.reference_current);
   const double current_pu = get_max_magnitude(measurement.current);
-  if (breaker_.on_sample(bus.sample.tick, measurement,
-                         {bus.has_failed_vt ? std::nullopt : std::optional(bus.sample.voltage), load_pu_.value_or(0),
-                          bus.verdict.state != BusState::balanced, input.redundant_reading})) {
+  if (breaker_.on_sample(
+          bus.sample.tick, measurement,
+          {bus.has_failed_vt ? std::nullopt : std::optional(bus.sample.voltage), load_pu_.value_or(0),
+           bus.verdict.state != BusState::balanced || bus.is_coupled_zone_unbalanced, input.redundant_reading})) {
     discard_cleared_fault(thresholds_pu_.pickup, record);
   }
   const Direction direction = compute_direction(superimposed_current, current_pu, bus);

@@ -26,6 +26,8 @@ struct BusConditions {
   bool has_failed_vt = false;
   bool has_two_cores = false;
   BusVerdict verdict;
+  /// Of a section that has only couplers: their double busbar was unbalanced at the previous tick.
+  bool is_coupled_zone_unbalanced = false;
 
   bool is_faulted() const { return verdict.state == BusState::faulted; }
 };

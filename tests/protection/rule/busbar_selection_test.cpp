@@ -121,6 +121,14 @@ TEST_F(BusbarSelectionTest, RefusesIfASelectorThatReadsOpenWouldCarryNoCurrent) 
   EXPECT_EQ(select_bays(fault), 0b10011);
 }
 
+TEST_F(BusbarSelectionTest, MovesNoBayIfATieExplainsTheMismatchToo) {
+  // Bay 1 is on both busbars. Its tie carries as much as bay 2 feeds, in the load and in the fault.
+  loads = make_currents({8, -4, -1, -3, 3});
+  EXPECT_EQ(select_bays(make_currents({-20, -24, -6, -18, 18})), 0);
+  loads = make_currents({4.5, -0.5, -1, -3, 3});
+  EXPECT_EQ(select_bays(make_currents({-20, -3, -6, -18, 18})), 0b10111);
+}
+
 TEST_F(BusbarSelectionTest, WithAnOpenCouplerOnlyTheVoltagesExcludeATie) {
   open_bays[4] = true;
   loads = make_currents({-2, 2, 1, -1, 0});

@@ -82,6 +82,15 @@ bool may_be_external(const CtMonitor& ct) {
   return ct.get_core(0).may_be_external() || ct.get_core(1).may_be_external();
 }
 
+TEST(CoreComparisonTest, CoreThatWasRepairedUnderALightLoadIsInUseWhenTheOtherFails) {
+  const Signal load = make_step(1, 0.15, 700);
+  const Signal repaired = [&](int time_ms) { return time_ms < kEventMs || time_ms >= 900 ? load(time_ms) : 0; };
+  const Signal failing = [&](int time_ms) { return time_ms < 1200 ? load(time_ms) : 0; };
+  const Signals signals{make_step(1, 1), repaired, failing};
+  ASSERT_EQ(run_ct_monitor(signals, 1190).find_failed_core(), 0);
+  EXPECT_NE(run_ct_monitor(signals, 1250).find_failed_core(), 0);
+}
+
 TEST(CoreComparisonTest, IdentifiesACoreThatFailsUnderLoadWithoutTheBusSum) {
   const Signal steady = make_step(1, 1);
   for (const double gain : {0.0, -1.0, 0.5, 1.8}) {

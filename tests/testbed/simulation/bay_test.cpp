@@ -4,6 +4,7 @@
 #include "support/expected_failure.hpp"
 #include "support/station_examples.hpp"
 #include "support/temporary_directory.hpp"
+#include "testbed/campaign/campaign.hpp"
 #include "testbed/simulation/simulated_run.hpp"
 
 namespace wabp {
@@ -210,6 +211,11 @@ TEST_F(BayFault, BusbarTieThatOpened10MsBeforeAndReadsClosed) {
   ASSERT_THAT(necessary_breakers, UnorderedElementsAre("BC", "CB3"));
   EXPECT_EQ(outcome, FaultOutcome::refused);
   EXPECT_THAT(violations, IsEmpty());
+}
+
+TEST(StationCampaign, StuckCouplerWhoseCurrentAnotherFaultHasTakenIsReported) {
+  const CampaignOptions options{.failure_class = FailureClass::station_failures, .one_core_percent = 0};
+  EXPECT_THAT(execute_campaign_run(options, 3700125).failures, IsEmpty());
 }
 
 }  // namespace

@@ -11,6 +11,8 @@ constexpr double kAccuracyStepRatio = 0.25;
 /// A failed phase is in use again after this many ticks of agreement, at several times the noise.
 constexpr int kRecoveryTickCount = 100;
 constexpr double kRecoveryNoiseMultiple = 4;
+/// A core that is still open reads less than this share of the other core's norm.
+constexpr double kMinRepairedNormRatio = 0.8;
 constexpr int kRefutationTickCount = 8;
 /// No instrument reads this much. The limit also rejects values that are not finite.
 constexpr double kMaxCoreReadingPu = 1e6;
@@ -128,6 +130,12 @@ void CtMonitor::compare_cores(const VoltageMonitor& voltage) {
   }
   if (!has_disagreement_) {
     return;
+  }
+  // Under a light load, the failed core may have been repaired unnoticed, and the other may be failing now.
+  if (failed_core_ && tick_ > last_disagreement_tick_ + kRecoveryTickCount * 1ms &&
+      sum_norms(cores_[*failed_core_].get_reading().current) >
+          kMinRepairedNormRatio * sum_norms(cores_[1 - *failed_core_].get_reading().current)) {
+    failed_core_.reset();
   }
   if (tick_ > last_disagreement_tick_ + kErrorHoldTime) {
     disagreement_start_ = tick_;
