@@ -7,6 +7,7 @@
 #include "planning/grid/link_table_reader.hpp"
 #include "planning/grid/matpower_reader.hpp"
 #include "planning/grid/plain_table_reader.hpp"
+#include "planning/grid/psse_reader.hpp"
 #include "planning/grid/pypsa_reader.hpp"
 #include "planning/grid/switch_table_reader.hpp"
 
@@ -55,12 +56,14 @@ void note_unread_tables(const TableSet& tables, GridModel& grid) {
   }
 }
 
-GridInput import_matpower_case(const std::filesystem::path& path, const ImportOptions& options) {
-  if (matches_label(path.extension().string(), "csv|tsv|xlsx|xls|ods|mat|json")) {
+GridInput import_case_file(const std::filesystem::path& path, const ImportOptions& options) {
+  if (matches_label(path.extension().string(), "csv|tsv|xlsx|xls|ods|mat|json|sav|rawx")) {
     throw InputError(
-        fmt::format("{}: expected a MATPOWER .m file, or the directory that holds the CSV tables", path.string()));
+        fmt::format("{}: expected a MATPOWER .m file, a PSS/E .raw file, or the directory that holds the CSV tables",
+                    path.string()));
   }
-  return finish_import(parse_matpower_case(read_input_file(path), path.string()), {}, kLinksFile, options);
+  const auto parse_case = matches_label(path.extension().string(), "raw") ? parse_psse_case : parse_matpower_case;
+  return finish_import(parse_case(read_input_file(path), path.string()), {}, kLinksFile, options);
 }
 
 }  // namespace
@@ -80,7 +83,7 @@ GridInput import_tables(const TableSet& tables, const ImportOptions& options) {
 
 GridInput import_grid(const std::filesystem::path& path, const ImportOptions& options) {
   GridInput input = std::filesystem::is_directory(path) ? import_tables(open_table_set(path), options)
-                                                        : import_matpower_case(path, options);
+                                                        : import_case_file(path, options);
   input.grid.name = std::filesystem::canonical(path).stem().string();
   return input;
 }

@@ -19,8 +19,8 @@ struct ImportOptions {
   std::set<std::string> infeed_buses;
 };
 
-/// Reads a MATPOWER case file, or a directory of PyPSA or plain CSV tables, and derives the missing data. Throws
-/// InputError.
+/// Reads a MATPOWER or PSS/E RAW file, or a directory of PyPSA or plain CSV tables, and derives the missing data.
+/// Throws InputError.
 GridInput import_grid(const std::filesystem::path& path, const ImportOptions& options = {});
 
 GridInput import_tables(const TableSet& tables, const ImportOptions& options = {});

@@ -14,7 +14,7 @@ struct GridSpecification {
   std::size_t substation_count = 120;
   /// Default: from the default limits of an area's size.
   std::optional<std::size_t> area_count;
-  /// A MATPOWER file or a directory of CSV tables.
+  /// A MATPOWER or PSS/E RAW file, or a directory of CSV tables.
   std::optional<std::filesystem::path> case_path;
   /// A plan.json, or the directory that holds it.
   std::optional<std::filesystem::path> plan_path;

@@ -311,8 +311,8 @@ CLI::Option* add_dead_station_option(CLI::App& parser, PlannerOptions& options) 
 
 CommandHandler configure_plan_parser(CLI::App& parser) {
   const auto arguments = std::make_shared<PlanArguments>();
-  auto* grid =
-      parser.add_option("GRID", arguments->grid_path, "A MATPOWER file, or a directory of PyPSA or plain CSV tables");
+  auto* grid = parser.add_option("GRID", arguments->grid_path,
+                                 "A MATPOWER or PSS/E RAW file, or a directory of PyPSA or plain CSV tables");
   parser.add_option("--links", arguments->links_path, "A CSV table of communication links")->needs(grid);
   parser.add_option("--frequency", arguments->import.frequency_hz, "In Hz (default: from the input)")
       ->check(CLI::IsMember({50.0, 60.0}))
