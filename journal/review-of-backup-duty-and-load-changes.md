@@ -1,15 +1,18 @@
 # Review of the changed tests, checker rules and safety changes since 372654c2
 
-**Found by:** an independent reviewer (a model), by reading the changes up to 951477bf and the pending change to urgent frames, and by about 50 simulations.
+**Found by:** an independent reviewer (a model), by reading the changes up to 951477bf and the later changes of tests up to e0378155, and by about 110 simulations.
 
 ## Findings
 
-Both are healthy trips within P6's assumptions as they stood, and the checker reports both. The README's known issues have their present state.
+Both are healthy trips within P6's assumptions as they stood, and the checker reports both.
 
 | Case | Result |
 |---|---|
 | **One failed trip input.** Seed 4, 8 substations, a trip delay of 100 ms, an `ag` line fault at 500 ms without main protection, and `trip_input_stuck` at its end from 520 ms | wabp trips on time, and the breaker-failure stage executes at 650 ms, while the sound breaker is opening. The same at delays of 120 and 200 ms; at 200 the row reads `cleared_by_main`. The design knew of it, but P6 had no such exclusion, and the nearest test ends its input 20 ms before the timer is created |
 | **Two faults beside a station that is only cut off.** The ring example, a dead-station delay of 250 ms, Easton cut off, `abc` on EAS-FEN from 500 ms for 198 ms, and on LIN-EAS from 700 ms for 97 ms | The stage opens all six far breakers, although the station's relays clear each fault within the delay. The phasor filter bridges a pause of 12 ms between the faults, but none of 17 ms. If they overlap, the stage trips too, and the checker takes them as one fault |
+
+With the [first version of its fix](trip-inputs.md), 60 runs of the first case, with delays of 60 to 256 ms and faults of lines, buses and transformers, had no violation.
+The second case was open at the end of the review.
 
 ## Changed tests
 
@@ -22,7 +25,8 @@ Both are healthy trips within P6's assumptions as they stood, and the checker re
 | The close-in fault with a trip delay | Stricter, on the same seed and events |
 | The tests of the receive ring are deleted; those of urgency are rewritten | Accepted, with the removed or replaced code |
 | `GridReplicaTest` expects an invalid run after a lag of 2 s instead of 200 ms | Accepted as a change of the testbed's policy. The shorter lag must now be recorded, and its misses still count |
-| The known miss after a standby's gap in frames has a gap of 60 ms instead of 25, and a cut 9 ms later | A change of timing, in an expected failure. The former case should stay as a control |
+| The known miss after a standby's gap in frames has a gap of 60 ms instead of 25, and a cut 9 ms later | A change of timing, in an expected failure. Accepted with the former case as a control, which the review asked for |
+| `OverloadTest` takes a master's `late` outcome as its report, besides a refusal | Accepted, because P4 allows either. It no longer shows that a master refuses a fault whose frames it has shed |
 | `many_machines_failures.toml` has 60 kills instead of 24, and default authority settings | Harder, but it lost its partitions, which no scenario for many machines now has |
 
 ## The checker
@@ -36,7 +40,7 @@ Both are healthy trips within P6's assumptions as they stood, and the checker re
 | A trip signal that the real network delayed gives a note | Accepted. It excuses only that breaker's stage, in the span that the delay explains. Nothing limits the number of such notes, so a result must state it |
 | An outage starts at 140 ms, and a feed stall at 100 ms | Accepted: misses still count, and P5 is judged as before. Congestion by wabp's own traffic now also reads as an outage, and so excuses gaps and gives misses a cause |
 | A sender's stall is no backward step | Stricter, because it keeps the first delivery |
-| A peer grant that precedes all readings of an epoch does not retire it | Narrow: it needs a backward step past the epoch's selection, and overlapping terms are still found. It had no test at the review |
+| A peer grant that precedes all readings of an epoch does not retire it | Narrow: it needs a backward step past the epoch's selection, and overlapping terms are still found. The review asked for its test |
 
 ## Safety changes
 
