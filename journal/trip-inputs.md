@@ -19,7 +19,21 @@ In shadow mode no timer ran at all. A spurious initiation, however, is the class
 The request costs about ten datagrams for each end of a fault. The proof is taken at the edge, while all ends still feed: later, a weak stuck end may be under the pickup.
 The timer is created only after two thirds of the timeout, and only if a faulted pole still conducts. A normal clearing thus leaves no timer, and none of its many refusal paths runs.
 
-**What remains.** An input that rises during a fault of the breaker's own zone and stays equals a relay whose trip wire is broken, which is a breaker failure.
+## An input that sticks during its own zone's fault
+
+The first version took that for a relay whose trip wire is broken. A review showed that one failed input then tripped a healthy bus while the sound breaker waited for its trip.
+The campaign had drawn no such input.
+
+| Option | Verdict |
+|---|---|
+| A retrip at the input | Rejected: it trips three poles without a command |
+| A second input, of this or another breaker | Rejected: one relay's signal can feed several, and the records carry no far inputs |
+| Another breaker of the zone must have opened, before wabp's own trip and half a timeout before the stage | Chosen |
+
+Of 72 faults with an input that stuck 0 to 90 ms after the inception, the checker reported 31 healthy trips before and none after. The 72 with a stuck breaker
+cleared in the same time (median 194 ms, largest 206). The ends now request records until a breaker opens, for about 30 ms more.
+
+**What remains.** If the breaker is stuck too, a spurious input can advance its stage by up to half the timeout, less an interrupting time. A zone whose only closed breaker sticks waits for wabp's own trip.
 Without the differential an input starts nothing, although a conventional relay would.
 
 ## Shadow mode

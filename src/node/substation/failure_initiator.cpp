@@ -57,13 +57,28 @@ void FailureInitiator::update_member(Member& member, Tick tick, Timestamp now) {
     return;
   }
   const Duration timeout = station_.config.measurement.breaker_failure_timeout;
-  const Tick started_at = std::max(*member.trip_tick, member.fault ? member.fault->evidence_tick : Tick{});
+  Tick started_at = std::max(*member.trip_tick, member.fault ? member.fault->evidence_tick : Tick{});
+  if (member.fault && member.fault->confirmed_tick) {
+    // If the input was spurious, the real trip is only as old as the other breaker's interrupting time.
+    started_at = std::max(started_at, to_tick(*member.fault->confirmed_tick - timeout / 2));
+  }
+  const auto request_records = [&] {
+    if (!member.is_finished && (tick - *member.trip_tick) % kRequestInterval == 0ms) {
+      station_.far_ends.request_records(member.zone->config->id, station_.endpoint, now);
+    }
+  };
   if ((member.has_input && edge != member.trip_tick) || tick > started_at + timeout) {
     member.is_finished = true;
   } else if (!member.fault) {
     prove_fault(member, tick);
-    if (!member.fault && !member.is_finished && (tick - *member.trip_tick) % kRequestInterval == 0ms) {
-      station_.far_ends.request_records(member.zone->config->id, station_.endpoint, now);
+    if (!member.fault) {
+      request_records();
+    }
+  } else if (!member.fault->confirmed_tick && member.has_input &&
+             !order_receiver_.get_orders().is_shadow_mode(member.fault->window.zone)) {
+    confirm_trip(member, *member.fault, tick);
+    if (tick >= *member.trip_tick + timeout / 6) {
+      request_records();
     }
   } else if (tick >= started_at + timeout * 2 / 3) {
     // By now a sound breaker has interrupted, and leaves no timer that its reclosure could disturb.
@@ -114,6 +129,34 @@ void FailureInitiator::prove_fault(Member& member, Tick tick) {
   }
 }
 
+void FailureInitiator::confirm_trip(Member& member, ProvenFault& fault, Tick tick) {
+  for (Tick evidence_tick = tick; evidence_tick > std::max(fault.evidence_tick, tick - kEvidenceAge);
+       evidence_tick -= 1ms) {
+    if (!collect_evidence(*member.zone, evidence_tick)) {
+      continue;
+    }
+    // wabp's own trip opens the other breakers too, and has started the timer.
+    const TerminalRecord& record = evidence_.records[member.record_index].record;
+    member.is_finished = record.has_flag(TerminalFlag::tripped) || !record.has_flag(TerminalFlag::breaker_closed);
+    if (track_openings(member, evidence_, fault.openings)) {
+      fault.confirmed_tick = evidence_tick;
+    }
+    return;
+  }
+}
+
+bool FailureInitiator::track_openings(const Member& member, const Evidence& evidence, OpeningDetector& openings) const {
+  const auto get_breaker = [&](std::size_t index) { return station_.config.terminals[index].get_breaker(); };
+  bool has_opened = false;
+  for (std::size_t index = 0; index < evidence.records.size(); ++index) {
+    const std::optional<std::size_t>& local_index = member.zone->terminal_indices[index];
+    if (!local_index || get_breaker(*local_index) != get_breaker(member.terminal_index)) {
+      has_opened |= openings.add_record(index, evidence.records[index].record);
+    }
+  }
+  return has_opened;
+}
+
 std::optional<FailureInitiator::ProvenFault> FailureInitiator::make_fault(const Member& member, const Window& window,
                                                                           const Evidence& evidence,
                                                                           std::span<const TerminalId> breakers) const {
@@ -122,8 +165,9 @@ std::optional<FailureInitiator::ProvenFault> FailureInitiator::make_fault(const 
       !evidence.records[member.record_index].record.has_flag(TerminalFlag::breaker_closed)) {
     return std::nullopt;
   }
-  return ProvenFault{window, evidence.tick, find_faulted_phases(zone, evidence),
-                     breakers.size() < zone.breakers.size()};
+  ProvenFault fault{window, evidence.tick, find_faulted_phases(zone, evidence), breakers.size() < zone.breakers.size()};
+  track_openings(member, evidence, fault.openings);
+  return fault;
 }
 
 void FailureInitiator::start_timer(Member& member, const ProvenFault& fault, Tick started_at, Tick tick) {

@@ -3,12 +3,14 @@
 #include "node/substation/local_zone.hpp"
 #include "node/substation/order_receiver.hpp"
 #include "node/substation/station_services.hpp"
+#include "protection/rule/opening_detector.hpp"
 
 namespace wabp {
 
 /// Starts the breaker-failure timers of one area's zones for trips that wabp has not sent: those of main protection,
 /// and its own in shadow mode. A trip input counts only once the substation has proven, by the fault rule and the
-/// persistence interlock, that a zone of its breaker is faulted. See journal/trip-inputs.md.
+/// persistence interlock, that a zone of its breaker is faulted, and another breaker of that zone has opened. See
+/// journal/trip-inputs.md.
 class FailureInitiator {
  public:
   /// All arguments must outlive the initiator. No other member function allocates.
@@ -30,6 +32,9 @@ class FailureInitiator {
     TripPhases phases;
     bool is_partial = false;
     bool is_from_shadow_trip = false;
+    OpeningDetector openings{};
+    /// When another breaker of the zone opened, which confirms the trip input.
+    std::optional<Tick> confirmed_tick{};
   };
   /// A breaker of a line, transformer or bus zone.
   struct Member {
@@ -48,6 +53,11 @@ class FailureInitiator {
   void update_member(Member& member, Tick tick, Timestamp now);
   /// Examines the latest ticks with all records of the zone. Sets Member::fault or Member::is_finished if they decide.
   void prove_fault(Member& member, Tick tick);
+  /// Examines the latest tick with all records of the zone. Sets ProvenFault::confirmed_tick or Member::is_finished if
+  /// it decides.
+  void confirm_trip(Member& member, ProvenFault& fault, Tick tick);
+  /// Returns whether another breaker than the member's has opened in `evidence`.
+  bool track_openings(const Member& member, const Evidence& evidence, OpeningDetector& openings) const;
   /// Returns false unless `evidence_` now has every record of `zone` at `tick`.
   bool collect_evidence(const LocalZone& zone, Tick tick);
   /// Returns nullopt unless `breakers` has the member's, and that reads closed in `evidence`.

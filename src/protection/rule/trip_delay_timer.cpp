@@ -1,5 +1,6 @@
 #include "protection/rule/trip_delay_timer.hpp"
 
+#include "protection/rule/opening_detector.hpp"
 #include "protection/rule/persistence.hpp"
 
 namespace wabp {
@@ -18,15 +19,10 @@ constexpr Duration kFallHoldTime = 8ms;
 constexpr std::int64_t kReferenceRetentionPerMille = 995;
 /// From the window's start plus the delay. The rule finds the window for 64 ms from then.
 constexpr Duration kMaxHoldTime = 56ms;
-/// The lowest CurrentThresholds::detector.
-constexpr std::int64_t kMaxOpenPoleCurrent = kCurrentUnitsPerPu / 20;
 
 bool has_open_pole(const TerminalRecord& record) {
-  const std::int64_t limit =
-      kMaxOpenPoleCurrent + std::abs(record.currents.charging_bound * get_scale(record.currents));
-  return std::ranges::any_of(std::array<std::size_t, kPhaseCount>{0, 1, 2}, [&](std::size_t phase) {
-    return compute_magnitude(decode_phase(record.currents, phase)) < limit;
-  });
+  return std::ranges::any_of(std::array<std::size_t, kPhaseCount>{0, 1, 2},
+                             [&](std::size_t phase) { return is_pole_open(record, phase); });
 }
 
 }  // namespace

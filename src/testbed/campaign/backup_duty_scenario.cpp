@@ -40,16 +40,17 @@ toml::table draw_main_protection(ScenarioBuilder& builder, int delay_ms, bool is
   return keys;
 }
 
-/// Fails a trip input: one of the fault's own from before its inception, or another line's during the fault.
-void add_input_failure(ScenarioBuilder& builder, int fault_ms, const std::string& fault_name) {
+/// Fails a trip input: one of the fault's own, at most `max_own_lag_ms` after its inception, or another line's.
+void add_input_failure(ScenarioBuilder& builder, int fault_ms, const std::string& fault_name, int max_own_lag_ms) {
   toml::table keys{{"kind", builder.draw_choice({"trip_input_stuck", "trip_input_stuck", "trip_input_lost"})},
                    {"duration_ms", builder.draw_log_uniform(5, 3000)}};
   const bool is_own = builder.draw_bernoulli(0.3);
   if (is_own) {
     keys.insert("target", "terminal:" + fault_name);
   }
-  builder.add_event(std::max(0, fault_ms + (is_own ? -builder.draw_integer(20, 200) : builder.draw_integer(0, 60))),
-                    "instrument_failure", std::move(keys));
+  builder.add_event(
+      std::max(0, fault_ms + (is_own ? builder.draw_integer(-200, max_own_lag_ms) : builder.draw_integer(0, 60))),
+      "instrument_failure", std::move(keys));
 }
 
 /// Fails a master at a drawn instant from the inception until after the trip delay.
@@ -83,9 +84,11 @@ std::string generate_backup_duty_scenario(std::uint64_t seed, const AreaSizes& a
     const std::string_view element = builder.draw_choice({"line", "line", "line", "line", "bus", "transformer"});
     toml::table keys = draw_main_protection(builder, delay_ms, element == "line");
     keys.insert("element", element);
+    // A spurious input advances the stage of a breaker that is stuck too, which the checker would report as early.
+    const int max_own_lag_ms = keys.contains("stuck_breaker") ? -20 : delay_ms;
     const std::string name = builder.add_fault(at_ms, std::move(keys));
     if (at_ms > 0 && builder.draw_bernoulli(0.3)) {
-      add_input_failure(builder, at_ms, name);
+      add_input_failure(builder, at_ms, name, max_own_lag_ms);
     }
     if (at_ms > kShadowLeadMs && builder.draw_bernoulli(0.03)) {
       builder.add_event(at_ms - builder.draw_integer(-delay_ms, kShadowLeadMs), "shadow_on",

@@ -80,6 +80,14 @@ TEST_P(BackupDuty, SpuriousPulseDuringTheFaultStartsNoTimer) {
   EXPECT_THAT(read_failure_decisions(), IsEmpty());
 }
 
+TEST_P(BackupDuty, InputThatSticksDuringTheFaultStartsNoStage) {
+  for (const auto& [delay_ms, keys] : std::vector<std::pair<int, std::string>>{
+           {100, "position = 0.5"}, {200, "position = 0.5"}, {256, "element = 'bus'"}, {256, "local_clear_ms = 130"}}) {
+    simulate_fault(delay_ms, keys, format_input_failure("trip_input_stuck", 510));
+    EXPECT_THAT(read_failure_decisions(), IsEmpty()) << delay_ms << " ms, " << keys;
+  }
+}
+
 TEST_P(BackupDuty, SpuriousInputsBesideALastingFaultStartNoTimer) {
   simulate_fault(256, "position = 0.5",
                  "{at_ms = 510, action = 'instrument_failure', kind = 'trip_input_stuck', repeat = 60, every_ms = 0}");
