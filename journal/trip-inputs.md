@@ -33,6 +33,8 @@ The campaign had drawn no such input.
 Of 72 faults with an input that stuck 0 to 90 ms after the inception, the checker reported 31 healthy trips before and none after. The 72 with a stuck breaker
 cleared in the same time (median 194 ms, largest 206). The ends now request records until a breaker opens, for about 30 ms more.
 
+One open breaker was not enough: in 1 of 48 campaign runs (seed 6042) a bay of a faulted bus opened for its own fault. No other breaker may now still have an overcurrent.
+
 **What remains.** If the breaker is stuck too, a spurious input can advance its stage by up to half the timeout, less an interrupting time. A zone whose only closed breaker sticks waits for wabp's own trip.
 Without the differential an input starts nothing, although a conventional relay would.
 

@@ -1,5 +1,7 @@
 #include "node/substation/failure_initiator.hpp"
 
+#include <bitset>
+
 #include "protection/rule/breaker_selection.hpp"
 #include "protection/rule/fault_rule.hpp"
 #include "protection/rule/faulted_phases.hpp"
@@ -148,13 +150,18 @@ void FailureInitiator::confirm_trip(Member& member, ProvenFault& fault, Tick tic
 bool FailureInitiator::track_openings(const Member& member, const Evidence& evidence, OpeningDetector& openings) const {
   const auto get_breaker = [&](std::size_t index) { return station_.config.terminals[index].get_breaker(); };
   bool has_opened = false;
+  // One breaker can also open for a fault of its other zone.
+  bool has_other_infeed = false;
   for (std::size_t index = 0; index < evidence.records.size(); ++index) {
     const std::optional<std::size_t>& local_index = member.zone->terminal_indices[index];
     if (!local_index || get_breaker(*local_index) != get_breaker(member.terminal_index)) {
-      has_opened |= openings.add_record(index, evidence.records[index].record);
+      const TerminalRecord& record = evidence.records[index].record;
+      const bool is_open = openings.add_record(index, record);
+      has_opened |= is_open;
+      has_other_infeed |= !is_open && std::bitset<kPhaseCount>(record.currents.overcurrent_phases).any();
     }
   }
-  return has_opened;
+  return has_opened && !has_other_infeed;
 }
 
 std::optional<FailureInitiator::ProvenFault> FailureInitiator::make_fault(const Member& member, const Window& window,

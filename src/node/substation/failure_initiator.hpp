@@ -56,7 +56,7 @@ class FailureInitiator {
   /// Examines the latest tick with all records of the zone. Sets ProvenFault::confirmed_tick or Member::is_finished if
   /// it decides.
   void confirm_trip(Member& member, ProvenFault& fault, Tick tick);
-  /// Returns whether another breaker than the member's has opened in `evidence`.
+  /// Returns whether another breaker than the member's has opened in `evidence`, and no other has an overcurrent.
   bool track_openings(const Member& member, const Evidence& evidence, OpeningDetector& openings) const;
   /// Returns false unless `evidence_` now has every record of `zone` at `tick`.
   bool collect_evidence(const LocalZone& zone, Tick tick);

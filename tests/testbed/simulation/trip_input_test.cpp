@@ -156,5 +156,22 @@ TEST_P(BackupDuty, ShadowModeOfOneZoneLeavesTheOthersArmed) {
 
 INSTANTIATE_TEST_SUITE_P(Layouts, BackupDuty, testing::Values("single", "mixed"));
 
+TEST(StuckTripInput, IsNotConfirmedByABayThatOpensForItsOwnFault) {
+  const std::string text = R"(
+seed = 4
+duration_ms = 900
+grid.substations = 8
+network.delay_ms = [2, 9]
+protection.trip_delay_ms = 256
+event = [{at_ms = 500, action = "fault", name = "f", type = "ag", element_name = "bus s0000 138kV", resistance_ohm = 5},
+         {at_ms = 510, action = "instrument_failure", kind = "trip_input_stuck", target = "terminal:f", duration_ms = 2000},
+         {at_ms = 505, action = "fault", type = "bc", element_name = "line s0000-s0003 138kV #1", local_clear_ms = 70}]
+)";
+  const Scenario scenario = parse_scenario(text, "stuck_input.toml");
+  const Report report = check_run(simulate_scenario(scenario, make_plan(scenario)).record);
+  EXPECT_THAT(report.violations, IsEmpty());
+  EXPECT_EQ(report.faults.at(0).outcome, FaultOutcome::on_time);
+}
+
 }  // namespace
 }  // namespace wabp
