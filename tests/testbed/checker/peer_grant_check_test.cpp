@@ -1,3 +1,4 @@
+#include "testbed/checker/leader_terms.hpp"
 #include "testbed/checker/scripted_run.hpp"
 
 namespace wabp {
@@ -82,6 +83,32 @@ TEST_F(PeerGrantCheck, GranterMustNotCommandAfterTheStart) {
   send_message(kPrimary, kStandby,
                PeerGrant{.retired_epoch = kPrimaryEpoch, .from = kInception, .until = kInception + 40ms}, kInception);
   expect_violation(Promise::p5, "when it did not hold epoch 10");
+}
+
+/// Returns when the primary held an epoch that a witness granted for the readings from 600 to 602 s, at the true time
+/// 1 s. At the true time 4 s, the primary retires it with a peer grant for `readings`.
+TimeSet compute_held_readings(TimeSpan readings) {
+  const std::vector<AreaConfig> areas{{.masters = {NodeId{1}, NodeId{2}}}};
+  const Epoch epoch{2 * static_cast<std::uint64_t>(600s / 1us)};
+  TrafficRecord traffic;
+  traffic.grants.push_back({.witness = NodeId{3},
+                            .witnesses = {.members = {NodeId{3}}},
+                            .epoch = epoch,
+                            .from = Timestamp{600s},
+                            .until = Timestamp{602s},
+                            .first_sent_at = Timestamp{1s}});
+  traffic.peer_grants.push_back(
+      {AreaId{}, NodeId{1}, epoch, readings.from, readings.until, Timestamp{4s}, Timestamp{4s}});
+  return build_leader_term_index(traffic, areas).at({AreaId{}, epoch}).held;
+}
+
+TEST(PeerGrantAfterClockStep, RetiresAnEpochUnlessItEndsBeforeAllOfItsReadings) {
+  const TimeSet after_correction = compute_held_readings({Timestamp{4s}, Timestamp{5s}});
+  EXPECT_TRUE(after_correction.covers({Timestamp{600s}, Timestamp{602s}}));
+  EXPECT_FALSE(after_correction.intersects({Timestamp{4s}, Timestamp{5s}}));
+  for (const Timestamp from : {Timestamp{4s}, Timestamp{601s}}) {
+    EXPECT_FALSE(compute_held_readings({from, Timestamp{603s}}).intersects({Timestamp{601001ms}, Timestamp{602s}}));
+  }
 }
 
 }  // namespace

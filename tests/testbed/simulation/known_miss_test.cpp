@@ -87,7 +87,9 @@ event = [{{at_ms = 300, action = "shadow_on", duration_ms = 260}},
          {{at_ms = 657, action = "fault", relation = "adjacent", relative_to = "uncleared"}}, {}]
 )";
   constexpr std::string_view kFrameGapEvent = R"({at_ms = 500, action = "cut", target = "standby", duration_ms = 60})";
-  for (const std::string& control : {fmt::format(kScenario, 666, ""), fmt::format(kScenario, 645, kFrameGapEvent)}) {
+  constexpr std::string_view kShortGapEvent = R"({at_ms = 500, action = "cut", target = "standby", duration_ms = 25})";
+  for (const std::string& control : {fmt::format(kScenario, 666, ""), fmt::format(kScenario, 645, kFrameGapEvent),
+                                     fmt::format(kScenario, 657, kShortGapEvent)}) {
     EXPECT_EQ(simulate_checked_scenario(control).report.faults.at(1).outcome, FaultOutcome::on_time) << control;
   }
 
