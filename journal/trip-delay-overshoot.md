@@ -45,3 +45,8 @@ A single-pole clearing during another fault on the same phase nearby still reads
 
 A series source in a closed switch would subtract impedances that agree to 12 digits. The breaker is instead open in all three sequence networks,
 and its two closed poles are short circuits across it, solved with the faults. The test compares it with the textbook's open conductor.
+
+## Traffic
+
+Every picked-up terminal of a delayed zone used to send each frame at once. In the storm of `bench/backup/storm.toml` a delay of 100 ms then raised a master's datagrams from 30,000 to 73,000 a second,
+and its traffic from 103 to 243 Mbit/s. Since only the ends of a faulted line and its neighbors do so, the same delay adds 8% and 20%; see docs/backup-duty.md.

@@ -34,6 +34,7 @@ Of 72 faults with an input that stuck 0 to 90 ms after the inception, the checke
 cleared in the same time (median 194 ms, largest 206). The ends now request records until a breaker opens, for about 30 ms more.
 
 One open breaker was not enough: in 1 of 48 campaign runs (seed 6042) a bay of a faulted bus opened for its own fault. No other breaker may now still have an overcurrent.
+In 1 of 36 more (seed 7029) the far end's current ended while its breaker stayed closed, just after a nearby line had been cleared. A pole now counts as open only at a bus that has its voltage.
 
 **What remains.** If the breaker is stuck too, a spurious input can advance its stage by up to half the timeout, less an interrupting time. A zone whose only closed breaker sticks waits for wabp's own trip.
 Without the differential an input starts nothing, although a conventional relay would.

@@ -24,7 +24,8 @@ class OpeningDetector {
       return false;
     }
     bool has_opened = terminal.was_closed && !is_closed;
-    for (std::size_t phase = 0; phase < kPhaseCount; ++phase) {
+    // An end that loses its source has no current either, but it has no voltage.
+    for (std::size_t phase = 0; phase < kPhaseCount && !record.has_flag(TerminalFlag::undervoltage); ++phase) {
       has_opened |= (terminal.overcurrent_phases >> phase & 1U) != 0 && is_pole_open(record, phase);
     }
     terminal.was_closed |= is_closed;

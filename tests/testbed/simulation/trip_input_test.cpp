@@ -1,5 +1,6 @@
 #include <fmt/core.h>
 
+#include "protection/rule/opening_detector.hpp"
 #include "testbed/simulation/simulated_run.hpp"
 
 namespace wabp {
@@ -171,6 +172,23 @@ event = [{at_ms = 500, action = "fault", name = "f", type = "ag", element_name =
   const Report report = check_run(simulate_scenario(scenario, make_plan(scenario)).record);
   EXPECT_THAT(report.violations, IsEmpty());
   EXPECT_EQ(report.faults.at(0).outcome, FaultOutcome::on_time);
+}
+
+TEST(StuckTripInput, IsNotConfirmedByAnEndThatLosesItsSource) {
+  const auto detect_opening = [](bool has_undervoltage) {
+    TerminalRecord record;
+    record.flags = to_underlying(TerminalFlag::breaker_closed);
+    record.currents.overcurrent_phases = 1;
+    OpeningDetector detector;
+    detector.add_record(0, record);
+    record.currents.overcurrent_phases = 0;
+    if (has_undervoltage) {
+      record.flags |= to_underlying(TerminalFlag::undervoltage);
+    }
+    return detector.add_record(0, record);
+  };
+  EXPECT_TRUE(detect_opening(false));
+  EXPECT_FALSE(detect_opening(true));
 }
 
 }  // namespace
