@@ -66,10 +66,13 @@ Not chosen: tripping the busbar that is faulted under both explanations, and lea
 
 ## What the final campaign found
 
-The first 10,700 faults of `station_failures` (from seed 3700000) had three violations, each now a test.
+The first 12,833 faults of `station_failures` (from seed 3700000) had three violations, each now a test.
 
 | Seed | Finding | Cause and change |
 |---|---|---|
 | 3700320 | A trip omitted a breaker | A tie that read open carried as much as another bay, so moving that bay explained the currents. The loop's law now takes the tie's measured current, not only zero, and a bay is moved only if no tie fits |
 | 3700132 | A healthy bus tripped | A core failed and was repaired under 0.15 pu, too little to take it back into use. The other core then opened, and was trusted alone. An exclusion now ends if the cores have agreed for 0.1 s and then differ, unless the excluded one reads less. Lowering the load needed for a recovery would only have moved the limit |
 | 3700125 | A stuck coupler had no row | Another fault took its current for 370 ms. A returning current is refused only while the bus is unbalanced, and a coupler's own section never is. It now takes that state from the double busbar |
+
+With these changes, 11,117 faults of `station_failures` (from seeds 3900000 and 4100000) and 4,504 of `stations` (from 4000000 and 4200000) had no violation. At the earlier rate of one in 4,000, that does not yet exclude
+further ones; the aim was 100,000 faults. The stub's proof by voltages takes 8 ms as before, and a tie can now delay a busbar's trip by a cycle. On the tuning seeds, the median time from inception went from 12.55 to 12.64 ms.
