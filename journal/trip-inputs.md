@@ -39,6 +39,12 @@ In 1 of 36 more (seed 7029) the far end's current ended while its breaker stayed
 **What remains.** If the breaker is stuck too, a spurious input can advance its stage by up to half the timeout, less an interrupting time. A zone whose only closed breaker sticks waits for wabp's own trip.
 Without the differential an input starts nothing, although a conventional relay would.
 
+## A residual reading in an open pole
+
+In 1 of 36 campaign runs (seed 8016) a single-pole clearing at a ring bus tripped the stage. The open pole still read 0.145 pu, beside 1 pu of load in the others.
+The source of that reading was not traced. A CT's subsidence current is likely: the timer is created after the interruption, and so lacks the peak that identifies one.
+An input now starts no timer while a faulted pole has under half the current of each other pole. If that pole is stuck, wabp's own trip starts the timer.
+
 ## Shadow mode
 
 A timer from wabp's inhibited trip reports a failure whenever other relays are slow, so it is used only without a valid input. Either timer must stay harmless

@@ -18,6 +18,17 @@ constexpr Duration kRequestInterval = 4ms;
 /// Local relays clear any fault within this time of its shadow trip.
 constexpr Duration kShadowFaultLifetime = 1s;
 
+/// Returns whether one of the faulted `phases` has under half the current of each other pole, as after single-pole
+/// clearing.
+bool has_residual_pole(const TerminalRecord& record, TripPhases phases) {
+  const auto get_current = [&](std::size_t phase) {
+    return compute_magnitude(decode_phase(record.currents, phase % kPhaseCount));
+  };
+  return std::ranges::any_of(std::array<std::size_t, kPhaseCount>{0, 1, 2}, [&](std::size_t phase) {
+    return phases[phase] && 2 * get_current(phase) < std::min(get_current(phase + 1), get_current(phase + 2));
+  });
+}
+
 }  // namespace
 
 FailureInitiator::FailureInitiator(StationServices& station, const std::vector<LocalZone>& zones,
@@ -180,7 +191,11 @@ std::optional<FailureInitiator::ProvenFault> FailureInitiator::make_fault(const 
 void FailureInitiator::start_timer(Member& member, const ProvenFault& fault, Tick started_at, Tick tick) {
   const TerminalId breaker = station_.config.terminals[member.terminal_index].get_breaker();
   const bool is_shadow = order_receiver_.get_orders().is_shadow_mode(fault.window.zone);
-  if (!order_receiver_.has_recovered() || order_receiver_.is_blocked(fault.window.zone, breaker) ||
+  // If such a pole is stuck, the fault lasts, and wabp's own trip starts the timer.
+  const std::span<const TerminalRecord> records = station_.history.find_records(tick);
+  const bool may_be_cleared =
+      !is_shadow && !records.empty() && has_residual_pole(records[member.terminal_index], fault.phases);
+  if (may_be_cleared || !order_receiver_.has_recovered() || order_receiver_.is_blocked(fault.window.zone, breaker) ||
       (fault.is_from_shadow_trip && !is_shadow)) {
     member.is_finished = true;
     return;

@@ -174,6 +174,22 @@ event = [{at_ms = 500, action = "fault", name = "f", type = "ag", element_name =
   EXPECT_EQ(report.faults.at(0).outcome, FaultOutcome::on_time);
 }
 
+TEST(SinglePoleClearing, ResidualReadingOfTheOpenPoleIsNoBreakerFailure) {
+  const std::string text = R"(
+seed = 8016
+duration_ms = 3500
+grid = {substations = 16, areas = 1, station_layouts = "mixed"}
+network = {delay_ms = [2, 9], jitter_ms = 0.2, loss_percent = 0.1}
+protection.trip_delay_ms = 100
+event = [{action = 'fault', at_ms = 2926, local_clear_ms = 114, resistance_ohm = 2, element_name = 'line s0000-s0001 230kV #1', type = 'ag'},
+         {action = 'fault', at_ms = 3176, local_clear_ms = 97, reclose_after_ms = 473, resistance_ohm = 18, single_pole = true, element_name = 'line s0001-s0002 230kV #1', type = 'ag'}]
+)";
+  const Scenario scenario = parse_scenario(text, "single_pole.toml");
+  const Report report = check_run(simulate_scenario(scenario, make_plan(scenario)).record);
+  EXPECT_THAT(report.violations, IsEmpty());
+  EXPECT_EQ(report.faults.at(1).outcome, FaultOutcome::cleared_by_main);
+}
+
 TEST(StuckTripInput, IsNotConfirmedByAnEndThatLosesItsSource) {
   const auto detect_opening = [](bool has_undervoltage) {
     TerminalRecord record;
