@@ -54,3 +54,8 @@ An area's `shadow off` used to lift a zone's shadow mode, which only rollouts ga
 `spec/shadow.pml` checks all three rules (64,298 states), and fails without each.
 
 The stored record had no free bit for `is_from_trip_input`. It uses that of `rising_current`, which a breaker digest excludes.
+
+## Open
+
+Seeds 9000 to 9035 of `backup_duty` with two cores (1,778 faults) have two violations, and no test yet. In 9021 a spurious input advanced the stage of a breaker that was stuck.
+In 9026 a fault that lasted 123 ms, beside two others, read `cleared_by_main` with a delay of 100 ms.
