@@ -388,9 +388,12 @@ void TerminalMonitor::update_currents(const TerminalInput& input, std::uint8_t o
   CurrentUncertainty uncertainty{compensator_.get_current_gain() * std::max(error_pu, thresholds_pu_.noise) +
                                      std::max(vt_error_pu - compensator_.get_current_gain() * input.margin_pu, 0.0),
                                  compensator_.get_shunt_error_bound(voltage_error_pu), overcurrent_phases};
-  // Once an event is no pulse, the interlock covers any on top of it. A single core's impulses may be its saturation.
+  // Once an event is no pulse, the interlock covers any on top of it. The impulses of a single core, or of an
+  // unbalanced bus section, may be saturation.
   const double impulse_error_pu =
-      bus.has_two_cores && switching_bound_.is_refutation_final() ? 0 : input.measurement.impulse_error_pu;
+      bus.has_two_cores && bus.verdict.state == BusState::balanced && switching_bound_.is_refutation_final()
+          ? 0
+          : input.measurement.impulse_error_pu;
   uncertainty.error_bound_pu += compensator_.get_current_gain() * impulse_error_pu + tap_error_pu_ +
                                 (is_transformer_ ? bound_deep_saturation(input.measurement, compensator_) : 0);
   // A checkpoint keeps its resolution, because it is only a reference. The switching bound includes the impulses.

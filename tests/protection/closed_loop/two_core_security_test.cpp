@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "protection/closed_loop/harness/failure_sweep.hpp"
+#include "support/expected_failure.hpp"
 
 // Each case tripped a healthy zone under an earlier form of the two-core rule; see journal/two-core-rule.md.
 
@@ -57,6 +58,20 @@ TEST(TwoCoreSecurityTest, IgnoresABlockedCoreThatStillReadsALittle) {
 
 TEST(TwoCoreSecurityTest, BoundsAThroughCurrentThatBeginsWhileAnotherPhaseClears) {
   expect_secure_cases({5257079}, {.has_coincident_cases = true});
+}
+
+TEST(TwoCoreSecurityTest, KeepsTheImpulseBoundAtAnUnbalancedBus) {
+  SweepOptions waveforms;
+  waveforms.has_coincident_cases = waveforms.has_fourier_filter = waveforms.has_dc_offset = true;
+  expect_secure_cases({9400955}, waveforms);
+}
+
+TEST(TwoCoreSecurityTest, ReportsALineFaultThatBeginsDuringABoltedFaultOfItsBus) {
+  SweepOptions waveforms{.first_case = 9601971, .case_count = 1};
+  waveforms.has_coincident_cases = waveforms.has_fourier_filter = waveforms.has_dc_offset = true;
+  SweepResult result = run_failure_sweep(waveforms);
+  expect_known_failure("the third of three overlapping faults can have no row",
+                       [&] { EXPECT_EQ(result.counts[SweepFinding::unreported_fault], 0) << result.details; });
 }
 
 TEST(TwoCoreSecurityTest, CopiesNoDirectionFromAnOpenCore) {
