@@ -82,3 +82,5 @@ That attribution rests on the storm above; the commits between these builds were
 
 An end that stops, or is cut off from everything, within 8 ms of the inception now also withholds the other end's trip. Until then that end's measurements equal a pulse's, so this follows from the floor.
 `failures/lost_acknowledgements` cut all of one end's datagrams at the decision, and now cuts those to the masters.
+
+[A reply to the far end](time-to-the-trip-signal.md) has since removed the 4 ms in the tail, and [the earlier instant](pulse-after-a-discharge-tripped-a-line.md) is now bounded too.
