@@ -1,5 +1,6 @@
 #include <fmt/core.h>
 
+#include "support/expected_failure.hpp"
 #include "support/station_examples.hpp"
 #include "testbed/campaign/campaign.hpp"
 #include "testbed/simulation/simulated_run.hpp"
@@ -182,6 +183,21 @@ TEST(DeadStationCampaign, StageTripsDeadStationsAndNoSilentOnes) {
   const CampaignRun silent = execute_campaign_run(options, 1);
   EXPECT_THAT(silent.failures, testing::IsEmpty());
   EXPECT_EQ(silent.dead_stations.fault_count, 0);
+}
+
+TEST(CutOffStation, IsNotTrippedByTwoFaultsThatItsRelaysEachClearWithinTheDelay) {
+  const Scenario scenario = parse_scenario(
+      fmt::format("duration_ms = 1500\ngrid.case = '{}'\nprotection.dead_station_delay_ms = 250\n"
+                  "event = [{{at_ms = 100, action = 'cut', target = 'Easton'}},"
+                  "{{at_ms = 500, action = 'fault', element_name = 'EAS-FEN', type = 'abc', local_clear_ms = 200}},"
+                  "{{at_ms = 700, action = 'fault', element_name = 'LIN-EAS', type = 'abc', local_clear_ms = 100}}]",
+                  get_station_example_path("ring").string()),
+      "two_faults.toml");
+  const RunRecord record = simulate_scenario(scenario, make_plan(scenario)).record;
+  ASSERT_EQ(record.grid.faults.size(), 2);
+  expect_known_failure("the dead-station stage takes two faults for one", [&] {
+    EXPECT_EQ(std::ranges::count(record.grid.breaker_operations, TripOrigin::wabp, &BreakerOperation::origin), 0);
+  });
 }
 
 }  // namespace
