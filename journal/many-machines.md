@@ -215,3 +215,63 @@ master went from 34.3 to 34.4 MB, and the largest substation from 7.42 to 7.49 M
 
 Neither was judged. The second left a record of 2.4 GB, almost all from the masters' host, which is unexplained. Writing
 it took 3 minutes, and `wabp check` had used 7.5 minutes and 4 GB without finishing when the machines were released.
+
+## The figures that release 0.6.0 documented
+
+The machines were AMD EPYC VMs on shared hosts, joined by a tunnel that runs on their own cores (MTU 1,500, 2 to 3 ms
+round trip when idle). Their speeds differ by up to a factor of two, and vary between runs. With one area, masters had
+8 cores, the coordinator 4, witnesses 3, and other substations 1. With 16 areas, masters had 6, two witnesses or two
+distributors shared 2, and three substations shared 1. Each column is one run with a trace of the commands, of
+commit 656bbc3, or 78b2b23 for 16 areas. This entry lists every run, including worse ones.
+
+| | Storm | Long grants | Failures | 16 areas (invalid) |
+|---|---|---|---|---|
+| Machines | 122 and a coordinator | The same | The same | 521 |
+| Masters and substations | 122 | 122 | 122 | 1,432 |
+| Violations | 0 | 0 | 0 | 0 |
+| Faults on time (target 99.9%) | 786 of 800, 98.3% | 794 of 800, 99.3% | 749 of 800, 93.6% | 2,406 of 2,644, 91.0% |
+| Late, refused, unreported | 14, 0, 0 | 6, 0, 0 | 48, 3, 0 | 128, 94, 0 |
+| The last fault before each holder kill, on time (target 99%) | | | 10 of 24 | Not reached |
+| Latency above the path delay, mean | 2.6 ms | 1.9 ms | 2.9 ms | 2.5 ms |
+| Handovers | 17 in 40 s | 2 in 40 s | 47 in 41 s | 37 in 8 s |
+| Peak frames a second at one master | 120,141 | 120,130 | 120,770 | 123,508 |
+| Probe, one way, p50 / p99 / p99.9 at the median master | 1.5 / 6.2 / 12.3 ms | 1.1 / 5.2 / 9.2 ms | 1.3 / 6.2 / 14.1 ms | 1.0 / 6.8 / 20.0 ms |
+| Probes late | 0.39% | 0.15% | 0.35% | 0.75% |
+| Clock offset, median host / worst | 0.32 / 1.15 ms | 0.21 / 0.63 ms | 0.26 / 1.06 ms | 0.12 / 0.39 ms |
+| Clock error bound, median host / worst | 1.06 / 1.75 ms | 0.79 / 1.45 ms | 0.93 / 1.74 ms | 0.95 / 1.70 ms |
+| Steal time of all cores, median host / worst | 0.3 / 21 s | 0.3 / 20 s | 0.5 / 13 s | 0.2 / 19 s |
+
+*Failures* is `scenarios/many_machines_failures.toml`, with power losses, a slower standby and emulated partitions.
+*16 areas* is `many_machines_all_areas.toml`. *Storm* is `storm.toml` extended to 800 faults in 40 s, with seed 76 and
+their `[authority]` table. *Long grants* is the same with `failure_timeout_ms = 20` and `grant_margin_ms = 25`, which
+gives up a timely handover.
+
+**Both targets are missed on this network**, on which a bare datagram misses the deadline more often than the target
+allows, and a line needs two commands. A handover takes two further hops, for which the deadline leaves too little time.
+
+**The run of 16 areas is invalid.** After 8 of its 20 s, the grid simulator fell 303 ms behind on a coordinator with four
+cores, which ended it and left 16 faults undetectable. Three trips were also delayed by the testbed. Of the faults in the first
+8 s, 2,392 of 2,529 (94.6%) were on time:
+
+| Area | 0 | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 | 11 | 12 | 13 | 14 | 15 |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| Faults | 165 | 164 | 158 | 151 | 167 | 151 | 148 | 171 | 164 | 154 | 156 | 160 | 150 | 161 | 143 | 166 |
+| On time | 154 | 161 | 153 | 140 | 165 | 140 | 145 | 156 | 147 | 145 | 139 | 144 | 146 | 159 | 139 | 159 |
+
+### Causes of the misses
+
+Those runs' traces gave these causes of the decisions that a substation did not execute. Reports now have each fault's
+[`miss_stage`](../docs/reports.md#miss-stages).
+
+| Stage | Storm | Long grants | Failures | 16 areas |
+|---|---|---|---|---|
+| No authority: staged in time but not released, or commanded after a wait for grants | 1 | 1 | 23 | 6 |
+| Network, from the master to the substation | 7 | 3 | 8 | 80 |
+| Master's backlog or stall | 6 | 2 | 16 | 15 |
+| Substation: received in time, not executed | 0 | 0 | 0 | 26 |
+| Sending emulator | 0 | 0 | 1 | 0 |
+| Receiving host's scheduling | 0 | 0 | 0 | 1 |
+
+Grants queue with a fault's frames on the way into the holder's machine, and witnesses
+[lengthen them](../docs/authority.md#adaptive-leases) after the first few lapses. The probe's late count covers only the opposite
+direction.

@@ -94,3 +94,50 @@ up to 43% of stolen time, and in some areas both fell 500 ms behind. Their subst
 ## The whole grid with more cores
 
 Question: are those misses and violations gone once a master sheds routine frames, and the hosts have headroom? The same 199 machines, with 6 cores for a master and 4 for ten substations.
+
+It has no answer. On that set of machines over half of the links between them never came up, and the programs could not be copied to most. I had queued the run behind the copy without looking at its result, so finding that out took 20 minutes and 255 core-hours.
+Check the links with a trivial command before anything else.
+
+## One area on 32 machines, after the speed work
+
+Question: what remains once the masters keep up, and a master receives 22,000 datagrams a second instead of 31,000? Commit 5fa1c99 and 0.6.0 alternated on a third set of 32 machines of the same sizes, with default settings.
+
+| Run | Exit status | Violations | Missed | Probe late, all / faulted lines | Worst area (its probe) | Interrupted faults missed | Handovers | Miss stages | Simulator lag, p99.9, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 5fa1c99 storm-541 | 0 | 0 | 28 of 400, 7.00% | 1.71% / 2.60% | 7.00% (1.71% / 2.60%) |  | 1 | master 2, network 22, substation 1, testbed 3 | 3.7 |
+| 0.6.0 storm-541 | 0 | 0 | 69 of 400, 17.25% |  | 17.25% () |  | 144 |  |  |
+| 5fa1c99 storm-542 | 0 | 0 | 57 of 400, 14.25% | 5.57% / 9.12% | 14.25% (5.57% / 9.12%) |  | 8 | frames 1, master 1, network 41, substation 4, testbed 10 | 3.5 |
+| 0.6.0 storm-542 | 0 | 0 | 54 of 400, 13.50% |  | 13.50% () |  | 134 |  |  |
+| 5fa1c99 storm-543 | 0 | 0 | 22 of 400, 5.50% | 3.73% / 3.85% | 5.50% (3.73% / 3.85%) |  | 6 | authority 1, network 19, testbed 2 | 4.4 |
+| 0.6.0 storm-543 | 0 | 0 | 47 of 400, 11.75% |  | 11.75% () |  | 190 |  |  |
+| 5fa1c99 storm-541-total | 0 | 0 | 7 of 400, 1.75% | 0.71% / 0.72% | 1.75% (0.71% / 0.72%) |  | 0 | network 6, substation 1 | 2.5 |
+
+The three storms of 5fa1c99 with `added`:
+
+| Phase of the faults on time, ms | Floor, p50 | p50 / p90 / p99 / max | Above the floor |
+| --- | --- | --- | --- |
+| Detection | 1.00 | 1.00 / 1.00 / 4.00 / 14.00 | 0.00 / 0.00 / 0.00 / 0.00 |
+| Frames to the master | 6.56 | 8.62 / 12.25 / 22.09 / 76.71 | 1.96 / 5.37 / 14.43 / 71.52 |
+| Master | 0.00 | 0.16 / 0.61 / 2.16 / 5.89 | 0.16 / 0.61 / 2.16 / 5.89 |
+| Command, until verified | 6.56 | 8.71 / 11.73 / 14.34 / 14.74 | 2.01 / 4.72 / 7.12 / 9.80 |
+| Interlock | 0.00 | 0.00 / 0.00 / 3.13 / 5.31 | 0.00 / 0.00 / 3.13 / 5.31 |
+| From the last required frame | 6.56 | 9.04 / 12.13 / 14.56 / 14.93 | 2.37 / 5.30 / 7.97 / 9.92 |
+| From inception | 14.23 | 18.91 / 25.13 / 36.05 / 85.52 | 4.57 / 10.07 / 21.10 / 74.15 |
+| From inception, with the misses |  | 19.48 / 34.43 / miss / miss |  |
+
+| Hosts: % of all cores, median (most) | Count | user | kernel | disk | steal | idle | master | substation | emulator | distributor |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| distributor | 3 | 1.8 (2) | 11.8 (12) | 0.1 (0) | 3.0 (5) | 83.4 (85) | 0.0 (0) | 0.0 (0) | 0.0 (0) | 2.2 (2) |
+| master | 6 | 7.6 (8) | 23.2 (26) | 1.7 (2) | 18.1 (27) | 49.6 (67) | 7.9 (8) | 0.0 (0) | 3.4 (4) | 0.0 (0) |
+| substation | 87 | 5.5 (34) | 15.0 (24) | 0.5 (1) | 6.8 (50) | 69.9 (88) | 0.0 (0) | 13.3 (20) | 4.6 (6) | 0.0 (0) |
+
+One run of `many_machines_failures.toml` followed: valid, no violation, 23 of 60 interrupted faults missed, 241 of the 1,860 others, and the probe late in 4.8%. It had 43 real outages, and 16 misses for lack of authority. A run of the pauses did not finish in time for this entry.
+
+**The limit** is the detection plus the two injected paths, 14.2 ms at the median, and a run cannot miss less than its probe. The median took 1.33 times that limit, and the misses were 1.4 to 2.7 times the probe's on the faulted lines.
+
+**The machines mostly waited:** they were idle for 50 to 70% of the time. Of the 4.6 ms above the limit at the median, 4.0 are two crossings of the real network, and 0.16 the master.
+
+**The last ones were on slower machines.** Of 107 misses, 82 were commands that the network or the receiving host delayed, and 15 had a stalled link emulator; single hosts had half of their time stolen. One lacked authority, and three were the master's.
+
+**What stands in the way:** a command has 15 ms less its path, and these hosts stall for longer than that. The gap to the probe is not traced. A command leaves in the burst of a fault's frames, a probe at any time; and a command also passes the link emulator, which the probe bypasses.
+Probes that pass the emulator and are sent with each decision would tell those two apart.
