@@ -76,3 +76,8 @@ The first 12,833 faults of `station_failures` (from seed 3700000) had three viol
 
 With these changes, 11,117 faults of `station_failures` (from seeds 3900000 and 4100000) and 4,504 of `stations` (from 4000000 and 4200000) had no violation. At the earlier rate of one in 4,000, that does not yet exclude
 further ones; the aim was 100,000 faults. The stub's proof by voltages takes 8 ms as before, and a tie can now delay a busbar's trip by a cycle. On the tuning seeds, the median time from inception went from 12.55 to 12.64 ms.
+
+## An open finding
+
+`station_failures` seed 4100827, on commit e0378155: a transformer's breaker is stuck, and its current stops when the other breakers open. It returns about 400 ms after the trip, for about 80 ms, and the breaker-failure stage has no row.
+By then the record no longer shows the trip. Why the timer ended was not traced, and there is no test yet. No position input is involved at that station.
