@@ -18,6 +18,10 @@ RecordStore::RecordStore(const std::vector<ZoneConfig>& zones)
 
 bool RecordStore::update_header(std::uint32_t index, Tick tick, State state, Timestamp received_at) {
   Header& header = headers_[get_slot_index(index, tick)];
+  // A delayed or repeated record must not displace one that a decision may still need.
+  if (header.tick == tick + 1ms * int{kTickCount}) {
+    return false;
+  }
   if (header.tick != tick) {
     header = {tick, received_at, state};
     return true;

@@ -105,6 +105,20 @@ TEST_F(DecisionEngineTest, DecidesOnceWhenTheLastRequiredRecordArrives) {
   EXPECT_GT(engine.get_last_fault_tick(), window.start + 60ms);
 }
 
+TEST_F(DecisionEngineTest, LateRecordsDoNotDisplaceThoseThatADecisionNeeds) {
+  run_engine(10ms);
+  const auto late_ticks = model.advance_time(10ms);
+  run_engine(54ms);
+  const Window window = apply_line_fault();
+  const auto fault_ticks = model.advance_time(10ms);
+  for (const auto& [ticks, end] : {std::pair(&fault_ticks, 0), {&late_ticks, 0}, {&fault_ticks, 1}}) {
+    for (const LineRecords& records : *ticks) {
+      deliver_frame(records, end, static_cast<NodeId>(end), model.get_next_tick() + 2ms);
+    }
+  }
+  EXPECT_THAT(decisions, ElementsAre(window));
+}
+
 TEST_F(DecisionEngineTest, TakesTheLatestReceiveTimeIfRecordsAreEvaluatedOutOfOrder) {
   run_engine(10ms);
   apply_line_fault();
