@@ -212,6 +212,7 @@ void DecisionEngine::update_zone(std::uint32_t zone_index, Tick tick, Timestamp 
   last_fault_tick_ = std::max(last_fault_tick_, zone.tracker.get_last_fault_tick());
   activities_[zone_index].may_trip_soon = zone.tracker.may_trip_soon();
   if (window && collect_evidence(zone, tick, evidence_)) {
+    zone.decided_at = received_at;
     listener_.on_decision(zone.config, *window, evidence_, find_evidence_time(zone, *window, tick));
     // Later commands may need to prove the persistence.
     activities_[zone_index].urgent_until = to_tick(tick + timing_.command_deadline);
@@ -305,7 +306,9 @@ void DecisionEngine::discard_future_state(Timestamp now) {
   newest_tick_ = tick;
   for (std::uint32_t zone_index = 0; zone_index < zones_.size(); ++zone_index) {
     Zone& zone = zones_[zone_index];
-    if (zone.newest_tick > limit && !zone.tracker.has_candidate()) {
+    // During a backlog `now` can precede a window that was just decided, and a new tracker would decide it again.
+    const bool has_just_decided = zone.decided_at >= now && zone.decided_at <= limit;
+    if (zone.newest_tick > limit && !zone.tracker.has_candidate() && !has_just_decided) {
       std::construct_at(&zone.tracker, zone.config, timing_, now, horizon_);
       zone.newest_tick = activities_[zone_index].active_until = tick;
       track_zone(zone_index, tick);

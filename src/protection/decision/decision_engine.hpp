@@ -147,6 +147,8 @@ class DecisionEngine {
     WindowTracker tracker;
     AlignmentLatch alignment;
     DifferentialReporter reporter;
+    /// The receive time of the evidence of the latest decision.
+    Timestamp decided_at{};
 
     bool may_be_refused() const { return tracker.has_candidate() || reporter.get_pending_start() != Tick::max(); }
   };

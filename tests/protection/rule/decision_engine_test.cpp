@@ -119,6 +119,23 @@ TEST_F(DecisionEngineTest, LateRecordsDoNotDisplaceThoseThatADecisionNeeds) {
   EXPECT_THAT(decisions, ElementsAre(window));
 }
 
+TEST_F(DecisionEngineTest, DiscardingFutureStateDuringABacklogRepeatsNoDecision) {
+  run_engine(10ms);
+  LineRecords future = LineModel(model).advance_time(1ms)[0];
+  future.tick += 5s;
+  deliver_frame(future, 0, NodeId{0}, future.tick + 2ms);
+  engine.on_clock_fault(model.get_next_tick());
+  const Window window = apply_line_fault();
+  for (const LineRecords& records : model.advance_time(6ms)) {
+    deliver_frame(records, 0, NodeId{0}, records.tick + 2ms);
+    deliver_frame(records, 1, NodeId{1}, records.tick + 2ms);
+  }
+  ASSERT_THAT(decisions, ElementsAre(window));
+  engine.on_timer(window.start - 5ms);
+  run_engine(30ms);
+  EXPECT_THAT(decisions, ElementsAre(window));
+}
+
 TEST_F(DecisionEngineTest, TakesTheLatestReceiveTimeIfRecordsAreEvaluatedOutOfOrder) {
   run_engine(10ms);
   apply_line_fault();
