@@ -1,5 +1,7 @@
 # Record blocks
 
+The [codec](block-codec-speed.md) and the [choice of urgent records](urgent-records.md) have since been replaced.
+
 ## Problem
 
 In a storm of 20 faults a second on 120 substations, each master received 64,800 datagrams and 355 Mbit a second, more than an
