@@ -131,8 +131,6 @@ The three storms of 5fa1c99 with `added`:
 | master | 6 | 7.6 (8) | 23.2 (26) | 1.7 (2) | 18.1 (27) | 49.6 (67) | 7.9 (8) | 0.0 (0) | 3.4 (4) | 0.0 (0) |
 | substation | 87 | 5.5 (34) | 15.0 (24) | 0.5 (1) | 6.8 (50) | 69.9 (88) | 0.0 (0) | 13.3 (20) | 4.6 (6) | 0.0 (0) |
 
-One run of `many_machines_failures.toml` followed: valid, no violation, 23 of 60 interrupted faults missed, 241 of the 1,860 others, and the probe late in 4.8%. It had 43 real outages, and 16 misses for lack of authority. A run of the pauses did not finish in time for this entry.
-
 **The limit** is the detection plus the two injected paths, 14.2 ms at the median, and a run cannot miss less than its probe. The median took 1.33 times that limit, and the misses were 1.4 to 2.7 times the probe's on the faulted lines.
 
 **The machines mostly waited:** they were idle for 50 to 70% of the time. Of the 4.6 ms above the limit at the median, 4.0 are two crossings of the real network, and 0.16 the master.
@@ -141,3 +139,33 @@ One run of `many_machines_failures.toml` followed: valid, no violation, 23 of 60
 
 **What stands in the way:** a command has 15 ms less its path, and these hosts stall for longer than that. The gap to the probe is not traced. A command leaves in the burst of a fault's frames, a probe at any time; and a command also passes the link emulator, which the probe bypasses.
 Probes that pass the emulator and are sent with each decision would tell those two apart.
+
+## Failures on the same 32 machines
+
+Commit 5fa1c99. Every run was valid.
+
+| Run | Interrupted faults missed, of 60 | The others missed | Probe late | Missed for authority | Real outages | Violations |
+|---|---|---|---|---|---|---|
+| Process kills, seed 544 | 23 | 13.0% | 4.8% | 16 | 43 | 0 |
+| Seed 547 | 21 | 13.9% | 5.3% | 23 | 270 | 1 |
+| Pauses, seed 545 | 29 | 10.3% | 5.3% | 32 | 88 | 0 |
+| 0.6.0 | 22 | 10.7% | | | | 0 |
+| Pauses, seed 546 | 29 | 7.4% | 2.5% | 35 | 0 | 0 |
+| 0.6.0 | 18 | 7.5% | | | | 0 |
+
+The violation is a gap of 108 ms in the history of s0029 at 33.87 s, within a second of 82 outages. It is not traced.
+
+**Pauses are worse than with 0.6.0,** which is not traced either. A long lease waits out a stall that the watchdog does not revoke. The watchdog revokes at most once a second, and the scenario pauses the holder about that often, so some pauses probably met that limit.
+The watchdog's sleep and its longer lease are also new, and were not tried apart.
+
+One storm of 75 s with real failures had no violation and no unsaved decision. It missed 12.7% of 1,500 faults, beside 9.7% of the probe pairs.
+
+| Failure | Faults missed while it lasted |
+|---|---|
+| Power loss of a master's machine, for 7 s | 23 of 156 |
+| Of a witness's | 10 of 141 |
+| Of five substations' | 29 of 139 |
+| Partition of a master's machine, for 3 s | 16 of 51 |
+| Of two witnesses' | 9 of 53 |
+| Of two machines of substations | 8 of 64 |
+| Three link cuts of 1 s | 3 of 64 |
