@@ -86,7 +86,7 @@ function(wabp_add_preload_library name)
 endfunction()
 
 # Builds the current directory's sources as <name>_tests. Further arguments are its dependencies.
-# With ELASTIC_CLOCK, the tests and their child processes run on the elastic clock of docs/testbed.md.
+# With ELASTIC_CLOCK, the tests and their child processes run on the elastic clock of docs/internals/testbed.md.
 # SERIAL implies that, and no other test runs at the same time. LONG starts the tests before those of other suites.
 function(wabp_add_tests name)
   cmake_parse_arguments(PARSE_ARGV 1 ARG "SERIAL;ELASTIC_CLOCK;LONG" "" "")

@@ -2,7 +2,7 @@
 
 **Problem.** Blocks and shadow orders reach a quorum through the order tables. The other audit entries had three separate paths: a trip test was only in the log of each master that accepted it, a handover
 likewise, and a rejection was also sent once to five substations, without an acknowledgement. So a standby with a full disk ran a trip test, restarted, and `wabp audit` had neither the order nor a gap
-([first report](audit-complete-without-the-standbys-order.md), [the rejection](rejected-order-lost-while-masters-were-cut.md)).
+([first report](bugs/audit-complete-without-the-standbys-order.md), [the rejection](bugs/rejected-order-lost-while-masters-were-cut.md)).
 
 **Options.**
 

@@ -2,7 +2,7 @@
 
 Nine series, each on a fresh 32-core AMD EPYC VM that ran nothing else. *Wait* is the time that the VM's cores together
 waited for the host's, measured outside the VM. No run had a violation unless it says so. Rows that
-[docs/benchmarks.md](../docs/benchmarks.md) reports in full appear here only with their seeds and waits.
+[docs/internals/benchmarks.md](../docs/internals/benchmarks.md) reports in full appear here only with their seeds and waits.
 
 [emulator-stalls.md](emulator-stalls.md) has the runs between series 5 and 6, and traces the stalls and unreported faults of series 1 to 5.
 

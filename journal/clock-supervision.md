@@ -37,6 +37,6 @@ proofs would let three drifting substations condemn both masters. So three proof
 Plain TAI would move every stored and displayed time by 37 s, and need a leap-second table to show them. Absorbing steps of exactly 1 s in
 the process fails at the first restart. TAI minus 37 s needs neither, and costs 1 s in displayed times after each future leap second.
 
-A host that loses its synchronization has a [holdover](time-daemon-restart-stopped-protection.md). One that never had any raises an alarm but keeps protecting: its lines and peers still check it, and test machines and containers
+A host that loses its synchronization has a [holdover](bugs/time-daemon-restart-stopped-protection.md). One that never had any raises an alarm but keeps protecting: its lines and peers still check it, and test machines and containers
 report `TIME_ERROR` with a shared, exact clock. The kernel adds 0.5 ms a second to `maxerror` between updates, so a plain comparison with
 0.1 ms would always fail; the alarm looks at the best value of a minute. `systemd-time-wait-sync` has no timeout, so the units use `wabp wait-clock`.

@@ -8,10 +8,10 @@ opened another. Four stayed open, because the inputs of a node that must trip eq
 
 | Case | Why no inference could close it |
 |---|---|
-| [No node of the new area has the block](moved-block-needs-a-substation-that-has-it.md) | It looks like the first start of a revised plan |
-| [A reverted move](reverted-move-blocked-another-area.md) | Files do not show whether they ever ran |
-| [An operator whom the new area does not list](unlisted-operators-moved-block.md) | Its masters cannot verify the block |
-| [A pending merge](zone-block-failed-during-a-merge.md) | The directory no longer had the masters that ran |
+| [No node of the new area has the block](bugs/moved-block-needs-a-substation-that-has-it.md) | It looks like the first start of a revised plan |
+| [A reverted move](bugs/reverted-move-blocked-another-area.md) | Files do not show whether they ever ran |
+| [An operator whom the new area does not list](bugs/unlisted-operators-moved-block.md) | Its masters cannot verify the block |
+| [A pending merge](bugs/zone-block-failed-during-a-merge.md) | The directory no longer had the masters that ran |
 
 ## Design
 
@@ -78,4 +78,4 @@ A merge of two full-sized areas has not been timed. It needs about one confirmat
 
 - Between two orders on one setting in different areas, the later time of issue wins, as it does within an area.
 - A copy of the directory that is made after `begin` lacks the blocks that are saved later. It still finds those that a reachable master has.
-- [Copies of a plan that 0.5.0 revised differently](diverged-log-blocked-a-parallel-circuit.md) give one id to different plant, and that release stored nothing else about either. No later code can tell them apart.
+- [Copies of a plan that 0.5.0 revised differently](bugs/diverged-log-blocked-a-parallel-circuit.md) give one id to different plant, and that release stored nothing else about either. No later code can tell them apart.

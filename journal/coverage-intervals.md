@@ -56,7 +56,7 @@ substation could have kept the report. The master instead withholds only the win
 ## The checker
 
 It derives the gaps with its own code. A gap accounts for a fault only under conditions in which 0.4.0 wrote an accepted outage
-refusal, with one addition: a neighbor behind an open breaker is no observer. Three checks are new; docs/promises.md has them. "A
+refusal, with one addition: a neighbor behind an open breaker is no observer. Three checks are new; docs/internals/promises.md has them. "A
 disturbance behind each refusal" alone would have passed the 1,270, because a storm always has one. So a substation's refusal of a healthy
 zone also needs a reason why no master answered.
 

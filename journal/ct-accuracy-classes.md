@@ -1,6 +1,6 @@
 # The planner checks each CT's accuracy class
 
-**Problem.** A [swing trips](power-swing-tripped-bus.md) a zone whose CT saturates at about its rated current, and [large undeclared plant](undeclared-plant-tripped-its-zone.md) trips
+**Problem.** A [swing trips](bugs/power-swing-tripped-bus.md) a zone whose CT saturates at about its rated current, and [large undeclared plant](bugs/undeclared-plant-tripped-its-zone.md) trips
 its zone. Each bound that was added for such a waveform slowed real faults, and some of these readings equal a fault's for all time. Every differential relay has the same two conditions. So they are now stated
 as what an installation must provide, and the one that input data can show is checked. The rule, its shunt bound and its tests are unchanged.
 

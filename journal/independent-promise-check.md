@@ -425,7 +425,7 @@ The saturated masters shed 129,870 datagrams. Dense pauses saturate them, not a 
   `case10ba`. On 40 further seeds it was late twice with 12 substations, and never with 24 or 120.
 - A reclose onto a fault within 20 ms is refused. So was one onto a bus fault with a stuck breaker and a saturated CT,
   which the first pass had on time.
-- [promises.md](../docs/promises.md#assumptions-about-faults-and-instruments) excludes three cases from P2, four from P4 and
+- [promises.md](../docs/internals/promises.md#assumptions-about-faults-and-instruments) excludes three cases from P2, four from P4 and
   four from P6. The original requirements make P2 unconditional and let P6 tolerate any one failed instrument, so most
   of these are gaps against them. The audit's scenarios did not exercise them.
 

@@ -60,7 +60,7 @@ the median from the tick to the master was 0.75 / 0.50 / 1.17 ms before and 0.68
 
 ## Real processes
 
-Paths of up to 11 ms, then up to 9.5 ms. docs/benchmarks.md has the final runs.
+Paths of up to 11 ms, then up to 9.5 ms. docs/internals/benchmarks.md has the final runs.
 
 | Setup | Within 15 ms | Stalls; the longest |
 |---|---|---|

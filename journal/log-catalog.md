@@ -39,4 +39,4 @@ after its peer's damage counts against it too, which it did not before.
 
 Two product changes were rejected without being built. Dropping references without a catalog would satisfy the checker, but restore nothing and
 delete saved entries. A third copy in the substations needs replication in the other direction, for former names and settings after two
-overlapping disk failures. Ids keep their meaning without it; docs/log.md states the limit.
+overlapping disk failures. Ids keep their meaning without it; docs/internals/log.md states the limit.

@@ -209,7 +209,7 @@ every 2 s.
 ## An hour of storms
 
 Two runs replaced that attempt, both with the limit on a grid simulator stall raised from 0.2 to 60 s. The one on a
-single machine gave [the documented figures](../docs/multiple-machines.md#memory-over-an-hour), and 332 MB of log for
+single machine gave [the documented figures](../docs/internals/multiple-machines.md#memory-over-an-hour), and 332 MB of log for
 each master. The other had 72,000 faults in 48 minutes on four machines, with both masters on one of them: the larger
 master went from 34.3 to 34.4 MB, and the largest substation from 7.42 to 7.49 MB.
 
@@ -261,7 +261,7 @@ cores, which ended it and left 16 faults undetectable. Three trips were also del
 ### Causes of the misses
 
 Those runs' traces gave these causes of the decisions that a substation did not execute. Reports now have each fault's
-[`miss_stage`](../docs/reports.md#miss-stages).
+[`miss_stage`](../docs/internals/reports.md#miss-stages).
 
 | Stage | Storm | Long grants | Failures | 16 areas |
 |---|---|---|---|---|
@@ -273,5 +273,5 @@ Those runs' traces gave these causes of the decisions that a substation did not 
 | Receiving host's scheduling | 0 | 0 | 0 | 1 |
 
 Grants queue with a fault's frames on the way into the holder's machine, and witnesses
-[lengthen them](../docs/authority.md#adaptive-leases) after the first few lapses. The probe's late count covers only the opposite
+[lengthen them](../docs/internals/authority.md#adaptive-leases) after the first few lapses. The probe's late count covers only the opposite
 direction.

@@ -30,7 +30,7 @@ scenarios 0.5.0 has 19 refusals without a cause, against 21. Not changed.
 
 **The holder refused what its peer decided, 3 of the 12 late** (14/323, 26/105, 33/42). Each fault began within 100 ms of a handover. In the first, the new holder had a
 gap in its frames and no conclusive checkpoint after it, so it could not exclude an earlier decision of its peer. The peer could.
-See [new-holder-refused-what-its-peer-decided.md](new-holder-refused-what-its-peer-decided.md).
+See [new-holder-refused-what-its-peer-decided.md](bugs/new-holder-refused-what-its-peer-decided.md).
 
 | Other late faults | Cause |
 |---|---|

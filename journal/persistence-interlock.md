@@ -1,10 +1,10 @@
 # The persistence interlock
 
-**Problem.** A master decides about 3 ms after an inception, when a pulse from lightning or an arrester [equals a fault](long-or-large-pulse-tripped-its-zone.md).
+**Problem.** A master decides about 3 ms after an inception, when a pulse from lightning or an arrester [equals a fault](bugs/long-or-large-pulse-tripped-its-zone.md).
 Three bounds covered pulses of up to 3 ms, each for one shape. With release 0.6.0, 78 of 600 random half sines of up to 7 ms tripped a healthy zone (`emt_run.py pulse`).
 
 **Idea.** The earlier argument, that waiting for a pulse's end makes every fault late, overlooked the command's way back. The substation has 4 to 18 ms of further
-samples when it arrives. So the master still decides at once, and the substation trips only once the event has shown in 8 ticks. [The manual](../docs/fault-rule.md#persistence-interlock) has the rule.
+samples when it arrives. So the master still decides at once, and the substation trips only once the event has shown in 8 ticks. [The manual](../docs/internals/fault-rule.md#persistence-interlock) has the rule.
 
 The transient figures below are from `generate --seed 88001 --fault-count 6 --switching-count 3 --sequence-count 4 --draws 3`: 1,350 cases, two cores, a round trip of 10 ms.
 The rule was adjusted on that set and on pulses of the seeds 1 and 2. The storm figures are from `narrow_paths.toml`: 100 faults, 20 a second, on 60 substations.
@@ -59,7 +59,7 @@ And a just-begun external fault was weighed by its size so far, which let `Pulse
 
 `PulseBound`, `SurgeBound` and the bus's overvoltage check are gone. A ground fault that raises the sound phases over 1.4 pu no longer waits for the arresters' bound.
 
-`ImpulseDetector` was meant to go too, and stays, because it is also how the bound for [undeclared plant](undeclared-plant-tripped-its-zone.md) recognizes a capacitor's ringing, which outlasts any pulse.
+`ImpulseDetector` was meant to go too, and stays, because it is also how the bound for [undeclared plant](bugs/undeclared-plant-tripped-its-zone.md) recognizes a capacitor's ringing, which outlasts any pulse.
 
 | Variant | Single faults to the signal, p50 | Healthy trips |
 |---|---|---|

@@ -7,7 +7,7 @@ measured delays, lists of blocks that a substation could not lift. Eight files o
 
 | Case | Why no sign showed it |
 |---|---|
-| [A mismatch behind two cuts](cut-hides-the-holders-mismatch.md) | Only the holder compared digests, and it did not hear the substation |
+| [A mismatch behind two cuts](bugs/cut-hides-the-holders-mismatch.md) | Only the holder compared digests, and it did not hear the substation |
 | A path that drops datagrams over 1,000 bytes | Everything that supervises a path is small |
 | A misaligned line during a nearby fault | The sign was computed from the latest checkpoints, which then prove nothing |
 

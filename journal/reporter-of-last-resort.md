@@ -6,11 +6,11 @@ Five kinds of line fault had no trip and no refusal in 0.6.0, and the history re
 
 | Fault | Hidden by |
 |---|---|
-| [Gradual and balanced, beside one large reactor](fault-under-uncertain-shunt.md) | The shunt bound, and a reference angle from the line's midpoint |
-| [Resistive, for under 80 ms](fault-after-far-end-opens-unreported.md) | The same bound; the active current needed two checkpoints |
-| [A weak end's brief reclose](weak-end-reclose-unreported.md) | A shunt bound that assumes a full voltage |
-| [Through an open CT of an unloaded line](open-ct-beside-unmetered-feeder.md) | An unmetered feeder, which balances the bus |
-| [Equal infeeds behind a reversed core](reversed-core-still-hides-line-fault.md) | The preferred core, and the need for a pickup |
+| [Gradual and balanced, beside one large reactor](bugs/fault-under-uncertain-shunt.md) | The shunt bound, and a reference angle from the line's midpoint |
+| [Resistive, for under 80 ms](bugs/fault-after-far-end-opens-unreported.md) | The same bound; the active current needed two checkpoints |
+| [A weak end's brief reclose](bugs/weak-end-reclose-unreported.md) | A shunt bound that assumes a full voltage |
+| [Through an open CT of an unloaded line](bugs/open-ct-beside-unmetered-feeder.md) | An unmetered feeder, which balances the bus |
+| [Equal infeeds behind a reversed core](bugs/reversed-core-still-hides-line-fault.md) | The preferred core, and the need for a pickup |
 
 Each earlier remedy added a test for one waveform, and reused the fault rule's bounds. Its refusals were final, so every widening also cost trips.
 
@@ -44,7 +44,7 @@ The first design took any core's sum. Rows for healthy zones with two cores, dur
 | **Nor one that reads under 95% of its partner (chosen)** | 14% |
 
 An open or saturated core can hide a fault only by reading too little, and its partner then counts. What remains is mostly reversed cores during an external fault, which
-[read like a hidden one](reversed-core-hid-line-fault.md). A core with a gain above 1 could hide a gradual fault whose outfeed happens to cancel it; load identifies such a core first.
+[read like a hidden one](bugs/reversed-core-hid-line-fault.md). A core with a gain above 1 could hide a gradual fault whose outfeed happens to cancel it; load identifies such a core first.
 
 A first version excused every mismatch that `is_mismatch_a_rotation` accepted. That function reads the preferred cores, whose sum a reversed core makes 0, so the reversed core still hid its fault.
 
@@ -90,12 +90,12 @@ ran 4,048 single failures on them. The choice of cores above was tuned on failur
 | Two cores, one failure | 2,669 | 2,583 / 2,583 | 4,549 / 5,055 (+11.1%) |
 | One core, one failure | 2,669 | 1,296 / 1,293 | 10,417 / 10,807 (+3.7%) |
 
-The three lost trips were not traced. The reporter restrains no trip, so the likely cause is the [rule for open poles](spurious-current-with-open-pole-trips-line.md).
+The three lost trips were not traced. The reporter restrains no trip, so the likely cause is the [rule for open poles](bugs/spurious-current-with-open-pole-trips-line.md).
 
 The reporter alone found no fault in those cases, nor among the 8,574 of `wabp campaign --seed 32000000 --runs 60`, of which none was unreported. Their faults are mostly sudden
 and heavy, so the fault rule sees them. Its gain shows only in the replay tests of the five kinds. It added 463 lines to measurement, protection and decision, and removed 432.
 
 ## What stays unreported
 
-- A [flashover through an open one-core CT](flashover-through-an-open-ct.md) has the readings of a fault in the next zone.
-- A fault under 8.5% of the through and shunt current, or one behind a failed single core that changes the voltage across the line by under 3%, is within the [instruments' class errors](fault-within-class-error.md).
+- A [flashover through an open one-core CT](bugs/flashover-through-an-open-ct.md) has the readings of a fault in the next zone.
+- A fault under 8.5% of the through and shunt current, or one behind a failed single core that changes the voltage across the line by under 3%, is within the [instruments' class errors](bugs/fault-within-class-error.md).

@@ -13,11 +13,11 @@ It built and ran nothing, so each run below is derived from the code. The verdic
 | [A pulse of over 3 ms that an external fault continues](persistence-interlock.md#what-remains) trips its zone | rejected | The argument shows only that one end cannot tell within 13 ms. The far end's later samples do differ from a fault's, and the entry names the design that uses them: always demand a persistent differential, at 5 ms more. That misses the aim from inception, but no promise, since P4 counts from the last required frame. Buses and transformers have no argument at all. Adopt that design and measure it on these pulses, or list the case as an open bug against P6 |
 | [The epoch falls](epoch-falls-after-a-shared-wrong-clock.md) once every node that knew it has restarted | rejected | "A disk does not help, because it may be empty" covers only the loss of the disks. A master logs an `EpochEntry` for each tenure, and `EpochFall.FollowsARestartOfEveryNodeAndIsReported` keeps every disk. Design: a starting node reads its highest logged epoch, and reports it as it would from memory. Only lost or old disks, and an unsynced entry, then remain. The test also asserts the fall, and should be an expected failure |
 | The same, if only one substation knows the epoch, and it is over 2 s ahead | agreed | The report equals that of a faulty node, which could otherwise end every tenure |
-| No stale command executes after such a fall | agreed with a limit | It needs the assumption that no datagram is under way for the size of the step, and the model's negative control shows that. docs/promises.md still says of P1 "None: it holds under any delay"; it must name the assumption. The model has one command and one step size |
-| [Clocks that all start behind](common-clock-error-erased-a-gap.md) hide a gap until their correction | agreed with a limit | It holds if every host rebooted. If one host stayed up while its process was down, its monotonic clock shows the true length of the outage. Design for that part: log the boot id and `CLOCK_BOOTTIME`, and compare them at the start. "Every input" should read "every input after a reboot of all hosts", and the rest is an open bug |
-| [A flashover through an open one-core CT](flashover-through-an-open-ct.md) has no row in its zone | agreed | Both faults are at one electrical node, and in the test the CT opens on an isolated bus, so no earlier reading differs either |
-| [Copies of a plan that 0.5.0 revised differently](diverged-log-blocked-a-parallel-circuit.md) | agreed | The two histories give equal files and need different answers. The changelog has the upgrade step |
-| [A small clock error at a master's start](small-clock-error-at-a-masters-start.md) is trusted | agreed | Timestamps cannot tell it from asymmetry. The new test demands the exact suspected error at every trusted instant, in both directions, and the alarm |
+| No stale command executes after such a fall | agreed with a limit | It needs the assumption that no datagram is under way for the size of the step, and the model's negative control shows that. docs/internals/promises.md still says of P1 "None: it holds under any delay"; it must name the assumption. The model has one command and one step size |
+| [Clocks that all start behind](bugs/common-clock-error-erased-a-gap.md) hide a gap until their correction | agreed with a limit | It holds if every host rebooted. If one host stayed up while its process was down, its monotonic clock shows the true length of the outage. Design for that part: log the boot id and `CLOCK_BOOTTIME`, and compare them at the start. "Every input" should read "every input after a reboot of all hosts", and the rest is an open bug |
+| [A flashover through an open one-core CT](bugs/flashover-through-an-open-ct.md) has no row in its zone | agreed | Both faults are at one electrical node, and in the test the CT opens on an isolated bus, so no earlier reading differs either |
+| [Copies of a plan that 0.5.0 revised differently](bugs/diverged-log-blocked-a-parallel-circuit.md) | agreed | The two histories give equal files and need different answers. The changelog has the upgrade step |
+| [A small clock error at a master's start](bugs/small-clock-error-at-a-masters-start.md) is trusted | agreed | Timestamps cannot tell it from asymmetry. The new test demands the exact suspected error at every trusted instant, in both directions, and the alarm |
 
 ## Rules of the checker
 
@@ -25,7 +25,7 @@ It built and ran nothing, so each run below is derived from the code. The verdic
 |---|---|---|
 | A superseded `no_holder` refusal of a healthy zone is no violation (`is_superseded_after_loss`) | rejected | The cause is a loss or stall during that window, but the rule accepts every run on real processes, and every simulation with one dropped datagram on that path at any time. It passes an idle real run whose holder confirms no healthy zone, and a simulation with a cut at 1 s and such refusals at 60 s. Demand a drop, or a recorded stall, between the window's start and the refusal. Count what is excused |
 | Such a refusal no longer counts as a fault's report | agreed | Stricter, and it matches the queries |
-| A healthy breaker-failure stage is a note if an outage held back its trip signal (`is_caused_by_feed_outage`) | rejected | It compares the count of signals with that of late ones, which are also equal at 0. It passes a stage that trips a healthy bus during an outage of the feed although that breaker was never commanded, or was commanded and opened long before. Without a received signal, demand an execution for that breaker within the timer's span. docs/promises.md does not list this exemption |
+| A healthy breaker-failure stage is a note if an outage held back its trip signal (`is_caused_by_feed_outage`) | rejected | It compares the count of signals with that of late ones, which are also equal at 0. It passes a stage that trips a healthy bus during an outage of the feed although that breaker was never commanded, or was commanded and opened long before. Without a received signal, demand an execution for that breaker within the timer's span. docs/internals/promises.md does not list this exemption |
 | Saved marks are not checked against a peer whose disk was lost | rejected | The check ends for the whole run, also for marks long before the loss and after the peer's return. `check_confirmations` does not tie a mark to a confirmation. It passes a master that marks every entry saved while its peer is gone for good. Demand that a marked entry is in a copy of the peer's log, or within a recorded confirmation, or was logged before the end of the unobserved interval |
 | Grants, commands and executions may be missing in a lost host's unobserved interval; the outcome `unobserved` | agreed with a limit | It is bounded in time, and `unobserved` is a miss. But one unobserved substation excuses any ungranted claim in that interval, even if the observed witnesses rule out a majority. Count the witnesses that could have granted |
 | Real outages count as injected failures; the clock tolerance is per area | agreed | Each outage is recorded and noted. The tolerance is stricter |
@@ -50,7 +50,7 @@ It built and ran nothing, so each run below is derived from the code. The verdic
 | `BreakerFailureTest` and the control of `OneCoreLineTest.SpuriousCurrentBesideAnUnmeteredFeeder...` load the line | agreed with a limit | The assertions are unchanged, and the former control is kept as a refusal. It shows that the rule also refuses a bolted radial fault with every pole closed. The README states that cost |
 | Seed 31149 of `OneCoreSwitchingTest` stays an expected failure | agreed | The test asserts the second failed instrument |
 | `BreakerMonitorTest` expects a refusal in two cases that were silent | agreed | The silence was the bug. The weak current must still confirm no failure |
-| `spec/replaced_process.pml` and `tests/authority/test_area.cpp` | agreed with a limit | Three negative controls and a reachability check; the harness gains a frozen process. That an address stays 2 s with one process is a new assumption of P5. docs/authority.md has it, and docs/promises.md does not |
+| `spec/replaced_process.pml` and `tests/authority/test_area.cpp` | agreed with a limit | Three negative controls and a reachability check; the harness gains a frozen process. That an address stays 2 s with one process is a new assumption of P5. docs/internals/authority.md has it, and docs/internals/promises.md does not |
 | `SteppedClocks.RefuseTheFaultsOfTheRepeatedSecond...`: exactly 14 of 19 on time, instead of at least 16 | agreed with a limit | Same scenario, and each outcome is fixed by a rule. It is less strict on availability, by two trips that rested on the pairing that was removed |
 | `ClockMonitorTest.IsBadWhileUnsynchronized` became three tests of holdover | agreed | They bound it at 60 s, and test its renewal, a step and a contradiction |
 | `EpochRegression.*`, `BackwardStep.*`, `CorrectedClocks.*` | agreed | More steps and restarts, and no exemption. For `EpochFall.*`, see above |
@@ -67,7 +67,7 @@ It built and ran nothing, so each run below is derived from the code. The verdic
 
 ## The promises
 
-In docs/promises.md, P1 to P5 and P7 read as in 0.6.0. P6 gains the conditions on undeclared plant, linear CTs and position inputs, and the definition of a fault by repetition or by 7 ms.
+In docs/internals/promises.md, P1 to P5 and P7 read as in 0.6.0. P6 gains the conditions on undeclared plant, linear CTs and position inputs, and the definition of a fault by repetition or by 7 ms.
 Those are the intended conditions, and the text weakens nothing beyond them.
 
 Three limits are missing from that page: the datagram lifetime for P1, the 2 s of an address for P5, and the checker's exemption from P6 after an outage of the feed.

@@ -30,7 +30,7 @@ Independent reviewers (models) read the diffs: a selection up to 3ea6a81, and ev
 - Accepted: a terminal behind an open breaker owes no report, provided another terminal's substation and both masters
   failed. A fault between an open breaker and its CT is excused too, although that CT may carry its current.
 - Accepted: both ends of a claim use one offset plus drift. This assumes that a clock step ends a claim.
-- [Repaired](checker-counted-a-failed-trip-on-time.md): `trip_output_failed` and `interrupted` counted as on time.
+- [Repaired](bugs/checker-counted-a-failed-trip-on-time.md): `trip_output_failed` and `interrupted` counted as on time.
 - Accepted: `feed_stall` excuses a gap only in a run that is invalid.
 - Accepted: a missing catalog is excused only after an injected disk fault, and at the end only if no log holds it.
 - Removed: the further excuse for a gap after a backward clock step. Only the excuses of 0.5.0 remain, whose substations were silent after steps of up to 2 s.

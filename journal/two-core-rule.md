@@ -38,7 +38,7 @@ increments. That alone blocks too much, because in a storm most lines have seen 
 | Require the bus balance after a fault, and suspect a core that reads nothing | 7 of 18,000 |
 | Allow for saturation without distortion (below) | 0 of 18,000; then 116 of 350,000, most with three or four faults |
 | Bound the errors of a DC offset; the same phase must operate on both cores | 14 of 300,000 |
-| Correct an onset's direction by the energy since | See docs/fault-rule.md |
+| Correct an onset's direction by the energy since | See docs/internals/fault-rule.md |
 
 Wrong guesses, in the order in which the data refuted them:
 
@@ -80,7 +80,7 @@ every disturbed record, and a failed VT then has to be the one failure. It was n
 
 Closing onto a fault and steps of a merging unit's clock were open too; see closing-onto-a-fault.md and merging-unit-steps.md.
 
-The last campaign (docs/simulation.md) left five failures. The two of P2 have one cause: with a stuck breaker and a dead bus,
+The last campaign (docs/internals/simulation.md) left five failures. The two of P2 have one cause: with a stuck breaker and a dead bus,
 `TwoCoreSupervisor::update_verdict` left `faulted` as soon as the remaining mismatch (0.27 pu) dipped under the tolerance, and started a second window 78 ms later.
 A dead bus takes no load, so its fault now lasts until no breaker carries current. The full campaign was not repeated after that. Seeds 746016 and 732306 are saturation during overlapping faults, which the model-based test above should address instead of another bound.
 

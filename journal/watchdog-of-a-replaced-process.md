@@ -38,7 +38,7 @@ and ends after 6.8 million states in 40 s.
 A process cannot tell a cut from a move of its address. With a threshold of 300 ms, a lone master that returned from an
 isolation of 1 s had no authority for 77 ms, where `PausedOrIsolatedMasterReplacesNoWitness` allows 60 ms. No threshold
 is free of an assumption: an address that alternates faster than the threshold makes both processes live. The threshold
-is 2 s, and the limits in docs/authority.md state that an address must stay that long. A shorter isolation costs
+is 2 s, and the limits in docs/internals/authority.md state that an address must stay that long. A shorter isolation costs
 nothing, and a longer one up to 62 ms, only if the peer is down too.
 
 Forbidding a process to grant until it has received for the threshold would remove that assumption for grants, but

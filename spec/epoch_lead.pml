@@ -1,5 +1,5 @@
 /*
- * Epochs across a backward step of all clocks, for two masters and three substations; see docs/authority.md.
+ * Epochs across a backward step of all clocks, for two masters and three substations; see docs/internals/authority.md.
  *
  * Time advances in rounds. Each clock steps back by STEP in a round of its own choice, and is then distrusted for one
  * round. In the first FAILURE_ROUNDS rounds, up to FAILURE_BUDGET nodes restart, one substation may be cut off, and any

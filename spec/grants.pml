@@ -1,5 +1,5 @@
 /*
- * Bids, grants and epochs of two masters and three witnesses; see docs/authority.md.
+ * Bids, grants and epochs of two masters and three witnesses; see docs/internals/authority.md.
  *
  * Time advances in rounds, and a grant lasts two of them. In the first FAILURE_ROUNDS rounds, up to FAILURE_BUDGET
  * failures occur: a lost bid or answer, a paused master, a needless timeout, a shortened grant, or a restart with no

@@ -1,6 +1,6 @@
 /*
- * Appointment of witness sets; see docs/authority.md. Checks that whenever both masters have an appointed set, the two
- * sets require a majority of one common member list. grants.pml shows that they then never both hold authority.
+ * Appointment of witness sets; see docs/internals/authority.md. Checks that whenever both masters have an appointed set,
+ * the two sets require a majority of one common member list. grants.pml shows that they then never both hold authority.
  *
  * Voters 0 and 1 are the masters. Voter 2 is a substation that is in both of two majorities of the area's substations.
  * There are three member lists, and a witness set is a bit set of them. In each round, for ever, any voter may restart

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""The electromagnetic-transient test; see docs/transient-test.md. The exit status is 1 if a check fails."""
+"""The electromagnetic-transient test; see docs/internals/transient-test.md. The exit status is 1 if a check fails."""
 
 import argparse
 import functools

@@ -86,7 +86,7 @@ def parse_arguments() -> argparse.Namespace:
             parser.error(f"--{option} is {value}; the minimum is {minimum}")
     for option in ("wabp", "baseline", *(["etcd"] if "etcd" in arguments.rows else [])):
         if (program := getattr(arguments, option)) and not shutil.which(program):
-            parser.error(f"--{option}: cannot find the program {program}; see docs/benchmarks.md")
+            parser.error(f"--{option}: cannot find the program {program}; see docs/internals/benchmarks.md")
     if arguments.output.exists():
         parser.error(f"--output: {arguments.output} already exists")
     return arguments

@@ -1,4 +1,4 @@
-"""Checks the dependency rules of docs/architecture.md against the #include lines and the CMake targets in src/."""
+"""Checks the dependency rules of docs/internals/architecture.md against the includes and CMake targets in src/."""
 
 import re
 import unittest

@@ -12,7 +12,7 @@ from .timeline import KILL, NEVER, PAUSE, Span, contains, overlaps
 from .violations import KeyedViolations, deduplicate_violations
 
 MAX_BRIDGED_GAP = 64 * MILLISECOND
-# A running master has logged its coverage after this time; see docs/promises.md.
+# A running master has logged its coverage after this time; see docs/internals/promises.md.
 COVERAGE_DELAY = 2500 * MILLISECOND
 # By area and substation.
 Gaps = dict[tuple[int, int], list[Span]]

@@ -12,7 +12,7 @@
 
 namespace wabp {
 
-// Type codes 32 to 63. docs/authority.md describes the protocol.
+// Type codes 32 to 63. docs/internals/authority.md describes the protocol.
 
 inline constexpr std::size_t kMaxWitnesses = 5;
 inline constexpr std::size_t kMaxStagedTargets = 16;

@@ -21,8 +21,8 @@
 #include "common/core/terminal_record.hpp"
 #include "common/wire/compact_codec.hpp"
 
-// The binary encoding of messages and log entries; see docs/wire-format.md. An aggregate is encoded as its fields in
-// declaration order, so a change to a field changes the format.
+// The binary encoding of messages and log entries; see docs/internals/wire-format.md. An aggregate is encoded as its
+// fields in declaration order, so a change to a field changes the format.
 
 namespace wabp {
 

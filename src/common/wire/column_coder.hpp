@@ -56,7 +56,7 @@ void for_each_projection(Visitor visit) {
 }
 
 /// Codes values and columns of integers, enumerations, optionals, arrays and aggregates without loss, by reflection;
-/// see docs/wire-format.md. `Stream` is BitWriter or BitReader. A reader changes only what the stream names.
+/// see docs/internals/wire-format.md. `Stream` is BitWriter or BitReader. A reader changes only what the stream names.
 template <class Stream>
 class ColumnCoder {
  public:

@@ -9,8 +9,8 @@
 #include "common/core/static_vector.hpp"
 #include "common/core/time.hpp"
 
-// The encoding of the messages that declare `kIsCompact`; see docs/wire-format.md. It is stateless between messages,
-// and loses only a duration's fraction of a microsecond.
+// The encoding of the messages that declare `kIsCompact`; see docs/internals/wire-format.md. It is stateless between
+// messages, and loses only a duration's fraction of a microsecond.
 
 namespace wabp {
 

@@ -5,7 +5,7 @@
 
 namespace wabp {
 
-/// What a node tells a master so that no later epoch is lower; see docs/authority.md.
+/// What a node tells a master so that no later epoch is lower; see docs/internals/authority.md.
 struct EpochKnowledge {
   /// The highest epoch that the node's process has known to start.
   Epoch highest_epoch{};

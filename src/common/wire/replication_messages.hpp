@@ -7,7 +7,7 @@
 
 namespace wabp {
 
-// Type codes 64 to 95. See docs/log.md.
+// Type codes 64 to 95. See docs/internals/log.md.
 
 /// Identifies one period during which a log was open. Within an incarnation a log loses no durable entry.
 enum class Incarnation : std::uint64_t {};

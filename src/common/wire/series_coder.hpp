@@ -5,8 +5,8 @@
 
 #include "common/wire/bit_stream.hpp"
 
-// Codes the successive values of one number, or of one short array, without loss; see docs/wire-format.md. `Stream` is
-// BitWriter or BitReader. Arithmetic wraps around, so a reader accepts every residual.
+// Codes the successive values of one number, or of one short array, without loss; see docs/internals/wire-format.md.
+// `Stream` is BitWriter or BitReader. Arithmetic wraps around, so a reader accepts every residual.
 
 namespace wabp {
 

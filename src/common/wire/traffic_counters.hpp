@@ -10,7 +10,7 @@
 
 namespace wabp {
 
-/// Why a datagram or one of its messages was dropped; see docs/wire-format.md.
+/// Why a datagram or one of its messages was dropped; see docs/internals/wire-format.md.
 BOOST_DEFINE_FIXED_ENUM_CLASS(DropCause, std::uint8_t, malformed, unknown_version, foreign, forged, stale, replayed,
                               rate_limited, unexpected_message, overload, duplicate_sender, second_copy)
 

@@ -5,7 +5,7 @@
 
 namespace wabp {
 
-/// Sends the records that one area's zones require to both of its masters; see docs/wire-format.md.
+/// Sends the records that one area's zones require to both of its masters; see docs/internals/wire-format.md.
 class FrameSender {
  public:
   FrameSender(StationServices& station, const AreaConfig& area, const std::vector<LocalZone>& zones);

@@ -13,7 +13,7 @@
 namespace wabp {
 
 /// Permits a trip only once the zone's differential has outlasted any single pulse. A master decides after about 2 ms,
-/// and the substations measure on while the command travels. See docs/fault-rule.md and
+/// and the substations measure on while the command travels. See docs/internals/fault-rule.md and
 /// journal/far-end-confirmation.md.
 class PersistenceInterlock {
  public:

@@ -4,7 +4,7 @@
 
 #include "protocol/replication/log_store.hpp"
 
-// The blobs in a log file; see docs/log.md.
+// The blobs in a log file; see docs/internals/log.md.
 
 namespace wabp {
 

@@ -30,7 +30,8 @@ struct RuleResult {
   bool operator==(const RuleResult&) const = default;
 };
 
-/// The fault rule; see docs/fault-rule.md. Pure, in integer arithmetic, and defined for any values in `records`.
+/// The fault rule; see docs/internals/fault-rule.md. Pure, in integer arithmetic, and defined for any values in
+/// `records`.
 RuleResult evaluate_zone(ZoneId zone, ZoneKind kind, const ZoneSettings& settings, Tick tick,
                          const RecordSummary& summary);
 

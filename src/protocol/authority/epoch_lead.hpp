@@ -11,7 +11,7 @@ namespace wabp {
 inline constexpr Duration kMaxEpochLead = std::chrono::years{20};
 
 /// How far a master's epochs are ahead of its clock, so that they rise across a backward step of the area's clocks; see
-/// docs/authority.md and spec/epoch_lead.pml.
+/// docs/internals/authority.md and spec/epoch_lead.pml.
 class EpochLead {
  public:
   /// `area` must outlive this object. No other member function allocates.

@@ -8,7 +8,7 @@
 
 namespace wabp {
 
-/// The families of random scenarios; docs/simulation.md describes them.
+/// The families of random scenarios; docs/internals/simulation.md describes them.
 enum class FailureClass : std::uint8_t {
   mixed,
   classic,

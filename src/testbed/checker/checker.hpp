@@ -13,7 +13,7 @@ struct CheckOptions {
   bool is_strict = false;
 };
 
-/// Judges P1 to P7 in memory; see docs/promises.md. Throws InputError if `record` has no description.
+/// Judges P1 to P7 in memory; see docs/internals/promises.md. Throws InputError if `record` has no description.
 Report check_run(const RunRecord& record, const CheckOptions& options = {});
 
 /// Returns 1 for a violation, otherwise 3 for an invalid run, otherwise 0.

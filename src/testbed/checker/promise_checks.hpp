@@ -4,7 +4,7 @@
 
 namespace wabp {
 
-// Each function adds the violations of one promise to `report`; see docs/promises.md.
+// Each function adds the violations of one promise to `report`; see docs/internals/promises.md.
 
 /// P1.
 void check_executions(const RunAnalysis& analysis, Report& report);

@@ -31,7 +31,7 @@ BOOST_DESCRIBE_ENUM(FaultOutcome, on_time, late, refused, undetectable, unreport
 enum class DemandKind : std::uint8_t { fault, reclose, breaker_failure, dead_station };
 BOOST_DESCRIBE_ENUM(DemandKind, fault, reclose, breaker_failure, dead_station)
 
-/// Where a missed fault lost its time; see docs/reports.md.
+/// Where a missed fault lost its time; see docs/internals/reports.md.
 enum class MissStage : std::uint8_t { frames, master, authority, network, substation, testbed };
 BOOST_DESCRIBE_ENUM(MissStage, frames, master, authority, network, substation, testbed)
 
@@ -44,7 +44,7 @@ struct StageReport {
   std::optional<Verdict> inhibition;
 };
 
-/// The judgement of one injected fault. docs/reports.md defines the fields.
+/// The judgement of one injected fault. docs/internals/reports.md defines the fields.
 struct FaultReport {
   AreaId area{};
   FaultOutcome outcome = FaultOutcome::unreported;

@@ -10,7 +10,7 @@ namespace wabp {
 
 using ReportJson = nlohmann::ordered_json;
 
-/// Returns the content of report.json; see docs/reports.md.
+/// Returns the content of report.json; see docs/internals/reports.md.
 ReportJson make_report_json(const RunRecord& record, const Report& report);
 
 /// Returns the keys `testbed` and `bandwidth` of report.json.

@@ -6,7 +6,7 @@
 
 namespace wabp {
 
-/// Returns true if this process runs under `wabp-clock`; see "Elastic clock" in docs/testbed.md.
+/// Returns true if this process runs under `wabp-clock`; see "Elastic clock" in docs/internals/testbed.md.
 bool is_clock_elastic();
 
 /// Executes this program again, with the same arguments, under the `wabp-clock` at `supervisor_path`. Returns only if

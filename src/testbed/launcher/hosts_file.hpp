@@ -22,7 +22,8 @@ struct Host {
 
 inline constexpr std::uint16_t kDefaultBasePort = 7400;
 
-/// Reads lines of the form `NAME [ADDRESS[:PORT]] [ROLE...]`; see docs/multiple-machines.md. Throws InputError.
+/// Reads lines of the form `NAME [ADDRESS[:PORT]] [ROLE...]`; see docs/internals/multiple-machines.md. Throws
+/// InputError.
 std::vector<Host> read_hosts_file(const std::filesystem::path& file);
 
 }  // namespace wabp

@@ -7,7 +7,7 @@
 
 namespace wabp {
 
-// A run directory holds record/<part>.record for each part, report.json and report.html; see docs/reports.md.
+// A run directory holds record/<part>.record for each part, report.json and report.html; see docs/internals/reports.md.
 
 /// Writes the record of one host or emulator shard into `run_directory`, atomically.
 void write_run_record(const std::filesystem::path& run_directory, std::string_view part_name, const RunRecord& record);

@@ -11,7 +11,7 @@
 
 struct ZSTD_CCtx_s;
 
-// A stream file holds encoded RecordChunk values, and is readable after its writer died; see docs/reports.md.
+// A stream file holds encoded RecordChunk values, and is readable after its writer died; see docs/internals/reports.md.
 
 namespace wabp {
 

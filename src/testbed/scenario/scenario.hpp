@@ -12,7 +12,7 @@
 #include "testbed/record/run_record.hpp"
 #include "testbed/scenario/decision_trigger.hpp"
 
-// docs/scenarios.md describes the file format.
+// docs/internals/scenarios.md describes the file format.
 
 namespace wabp {
 

@@ -4,7 +4,7 @@
 
 namespace wabp {
 
-// The modelled processing times; see docs/simulation.md.
+// The modelled processing times; see docs/internals/simulation.md.
 inline constexpr Duration kWakeupLatency = 10us;
 inline constexpr Duration kReceiveTime = 1us;
 inline constexpr Duration kSendTime = 5us;

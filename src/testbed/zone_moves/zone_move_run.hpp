@@ -28,7 +28,7 @@ struct ZoneMoveResult {
 };
 
 /// Moves zones to another area and back with RolloutProcedure, under the faults of `scenario` and beside random orders,
-/// kills, lost disks and aborts; see docs/simulation.md. `plan` has at least two areas.
+/// kills, lost disks and aborts; see docs/internals/simulation.md. `plan` has at least two areas.
 ZoneMoveResult simulate_zone_moves(const Scenario& scenario, Plan plan);
 
 }  // namespace wabp

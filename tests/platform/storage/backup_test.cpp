@@ -9,10 +9,11 @@ namespace {
 
 class LogBackup : public ThreadedLog {
  protected:
-  /// Runs the shell block number `block_index` of docs/log.md on the primary's log, and returns its exit status.
+  /// Runs the shell block number `block_index` of docs/internals/log.md on the primary's log, and returns its exit
+  /// status.
   int run_documented_commands(int block_index) const {
     constexpr std::string_view kBlockStart = "```sh\n";
-    std::string text = root.read_file(WABP_SOURCE_DIRECTORY "/docs/log.md");
+    std::string text = root.read_file(WABP_SOURCE_DIRECTORY "/docs/internals/log.md");
     for (int index = 0; index <= block_index; ++index) {
       text = text.substr(text.find(kBlockStart)).substr(kBlockStart.size());
     }
