@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs the formatters, linters and type checker. Arguments limit the check to those paths.
+# Runs the formatters, linters, type checker and link check. Arguments limit the check to those paths.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
@@ -18,6 +18,7 @@ select_files '\.(cpp|hpp)$' | xargs -r clang-format --dry-run --Werror || status
 select_files '\.sh$|^\.ci/run$' | xargs -r shellcheck || status=1
 select_files '\.py$' | xargs -r /usr/bin/python3 -m flake8 --max-line-length 120 || status=1
 select_files '\.py$' | xargs -r /usr/bin/python3 -m mypy --strict --ignore-missing-imports || status=1
+tools/check_links.py "$@" || status=1
 rm -rf build-lint
 cmake -S . -B build-lint -G Ninja >/dev/null
 list_translation_units | xargs -r -n 1 -P "$(tools/get_job_count.sh)" clang-tidy -p build-lint --quiet 2>&1 |
