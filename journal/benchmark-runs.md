@@ -236,3 +236,171 @@ be70d78 (0.3.0) and c628b24 ran alternately, `storm`, 25 s, seeds 1080100 to 108
 
 On an idle host, e5c54fe had 2,000 of 2,000 on time in four such runs (seeds 1080402 to 1080405), with no handover, 0.22 to 0.25 ms above
 the path and at most 0.94. The master's p50 was 24.1, 24.3, 27.0 and 28.1 us, against 23.8 to 27.3 in the longer runs of 0.3.0.
+
+## Figures at 4ae4ff9c
+
+From `docs/benchmarks.md` of that commit.
+
+### Results
+
+Measured on a 32-core AMD EPYC VM (Linux 6.18) that ran nothing else, on a host shared with other tenants. Their load
+varied widely, and it dominates the tails. A *stall* is a period in which the link emulator or the grid simulator ran late.
+Some runs are shorter than the targets ask for; each row states its size. Values separated by slashes are single runs.
+[The journal](benchmark-runs.md) and [its sequel](emulator-stalls.md) list the runs, and multiple machines has the cluster runs.
+
+The command of a row is `make bench BENCH_OPTIONS="--rows ROW --runs N --seconds S"`.
+
+#### Storms since 0.6.0
+
+`storm`, 3 x 20, `--seed 93101`, alternately, both with `--substation-cores 18`. [The journal](master-load.md#results) names the build. No run violated a promise.
+
+| Figure | Target | 0.6.0 | Now |
+|---|---|---|---|
+| Faults on time | All | 1,200 of 1,200 | 1,200 of 1,200 |
+| Needless handovers | 0 | 0 / 1 / 0 | 1 / 0 / 0 |
+| Latency above path delay, mean, ms | 0.2 | 0.31 / 0.26 / 0.26 | 0.33 / 0.27 / 0.27: missed |
+| The same, p99 | | 0.73 / 0.64 / 0.58 | 0.71 / 0.62 / 0.65 |
+| Last required frame to command sent, p50, us | 25 | 43 / 37 / 32 | 56 / 43 / 48: missed |
+| Steal time, s | | 4.6 / 0.2 / 0.2 | 2.9 / 0.2 / 0.2 |
+
+Of the 0.27 ms, the master takes 0.05, the modelled jitter 0.10, the link emulator 0.05 and the substation 0.07.
+
+#### Releases 0.5.0 and 0.6.0
+
+`storm kill`, 1 x 50, `--seed 1310100`, three times for each build, alternately, on an idle host. All runs were valid, and none violated a promise.
+The later sections were measured with earlier releases.
+
+| Figure | 0.5.0 | 0.6.0, at 317bf97 |
+|---|---|---|
+| `storm`: faults on time | 3,000 of 3,000 | 3,000 of 3,000 |
+| Last required frame to command sent, p99.9, us (target 200) | 696 / 168 / 160 | 239 / 312 / 1,375: missed |
+| Resident set of a master; of a substation, MB (targets 64; 8) | 37.3; 9.9 | 39.8; 10.8: the second is missed |
+| Longest stall, ms | 2.5 / 1.4 / none | None / none / 1.0 |
+| `kill`: interrupted faults on time, 99 kills | 114 of 114 | 114 of 114 |
+| Kill to accepted command, p50, ms | 11.4 / 10.4 / 11.1 | 8.0 / 8.2 / 7.8 |
+| CPU time of both rows, with the testbed, s | 1,280 / 1,227 / 1,191 | 1,331 / 1,288 / 1,329 |
+
+#### 30,000 faults
+
+`storm`, 6 x 250, `--seed 973100`, at 8a6ed22, with 120,000 frames/s at each master. All runs were valid, and none violated a
+promise. The host was idle, with 1.5 to 6 s of steal time a run. On a busy host an earlier build missed every latency target.
+
+| Figure | Target | All six runs | Range of the runs |
+|---|---|---|---|
+| Faults on time | None late of 30,000 | 29,999; none late, one refused (`contradictory_evidence`, not traced) | |
+| Latency above path delay, mean | 0.35 ms | 0.24 ms: met | 0.23 to 0.27 |
+| The same, p99.9 | 1 ms | 0.75 ms: met | 0.69 to 0.84 |
+| Last required frame to command sent, p50 | 25 us | 24.9 us: met, but not in the first run | 23.8 to 27.3 |
+| The same, p99.9 | 200 us | 130 us: met | 102 to 141 |
+| Bolted faults within 15 ms of inception | 99% | 99.4% of 5,206: met with simulated phasors | 99.3 to 99.5 |
+| Longest stall | | 4.9 ms | |
+| Needless handovers | | 4 | |
+| Resident set of a master | 64 MB | 33.7 MB: met; 0.01 MB added in the second half. See also an hour | |
+| Resident set of the largest substation | 8 MB | 7.5 MB: met; 0.01 MB added | 7.3 to 7.5 |
+| Busiest second of a substation, median and maximum | | 4.5 and 31 Mbit/s | |
+| Busiest second of a link, median and maximum | | 2.8 and 277 Mbit/s; load at most 28% | |
+
+Of the 0.24 ms, the master takes 0.025, the modelled network 0.095, the link emulator 0.057 and the substation 0.066.
+A fault whose commands were not all accepted has no latency above the path, and counts as a miss.
+
+#### With the control room and the process bus
+
+`monitored`, 3 x 30, `--seed 962200`, at 49e5f25. No run violated a promise, and every query and order succeeded. The runs
+are too short for a p99.9.
+
+| Figure | Target | Measured |
+|---|---|---|
+| Faults on time | All | 1,800 of 1,800: met |
+| Latency above path delay, mean, ms | 0.35 | 0.28 / 0.30 / 0.31: met |
+| The same, maximum, ms | | 0.8 / 0.8 / 2.6 |
+| Last required frame to command sent, p50, us | 25 | 30 / 29 / 30: missed |
+| Resident set of the largest substation, MB | 8 | 7.8 / 7.9 / 7.9: met |
+| Longest stall, ms | | None / 3.0 / 1.6 |
+
+#### From inception, over Sampled Values
+
+**The target is missed.** The scenario of `inception` with `--process-bus`, 120 substations and 3 x 600 faults on one 32-core VM, alternating with release 0.6.0. No run tripped a healthy element.
+
+| | Target | 2c6b9f0d | 0.6.0 |
+|---|---|---|---|
+| Faults up to 30 ohm within 15 ms of inception, paths up to 10 ms | 95% | 91 / 52 / 87% of 396 | 73 / 59 / 67% of 373 |
+| The same, from the start of the waveforms | | 85 / 39 / 78% | 66 / 48 / 59% |
+| Bolted faults that take over 10 ms to detect, of 883 | 2% | 1.6% | 12.5% |
+| Faults on time | | 600 / 588 / 599 | 596 / 583 / 595 |
+| Host stalls | | 65 / 6,624 / 1 | 4 / 1,189 / 0 |
+
+In virtual time, with `[grid] waveforms`, 111 of 113 such faults meet 15 ms. [The journal](time-to-the-trip-signal.md) has the stages, and runs on a busier host.
+`build/bin/protection_study storm --fourier --round-trip-ms 10` gives the times of the rule and the interlock alone.
+
+#### Overload
+
+The same build, in runs of 5 to 10 s. The last row is `overload`, which misses its target. Its masters' cores are saturated, and each run violated P4.
+
+| Substations; faults a second | On time | Needless handovers | Latency above path delay, mean, ms |
+|---|---|---|---|
+| 120 with `station_layouts = "mixed"`; 20 | 200 of 200 | 0 | 0.30 |
+| 120; 200 | 1,000 of 1,000 | 5 | 0.53 |
+| 240; 100 | 500 of 500 | 0 | 0.51 |
+| 360; 20 | 160 of 160 | 0 | 0.81 |
+| 360; 200 | 145 / 206 / 422 of 1,000 | 1 / 3 / 7 | |
+
+#### Fewer cores
+
+`storm`, 3 x 8, `--seed 940100`, under `taskset`, at 3c5aa5a on an idle host. All runs were valid.
+
+| Cores | On time, of 480 | Latency above path delay, mean, ms | Longest stall, ms |
+|---|---|---|---|
+| 16 | 480 | 0.32 / 0.28 / 0.29 | None |
+| 11 | 480 | 0.43 / 0.42 / 0.45 | 21 |
+| 8 | 479 | 0.71 / 0.79 / 0.76 | 46 |
+
+#### Other rows
+
+| Row, N x S, commit | Figure | Target | Measured | Verdict |
+|---|---|---|---|---|
+| `kill`, 3 x 75, 335744f | Interrupted faults on time, 150 kills | 99% | 173 of 173; of all faults, 4,500 of 4,500; stalls to 3.6 ms | Met on an idle host |
+| `kill-slow`, 3 x 75, 335744f | The same, 150 kills | 99% | 178 of 178; of all faults, 4,500 of 4,500; stalls to 2.6 ms | Met on an idle host |
+| `kill`, `kill`, `kill-slow`, 75 each, b8d12e0 | All faults on time, with 186 to 257 s of steal time a run | | 1,393 / 1,494 / 1,498 of 1,500; in the second, 61 of 65 interrupted faults | Missed on a busy host |
+| `pause`, 3 x 25, `--seed 316536807`, fd00fc8 | Faults on time | 99.9% | 1,500 of 1,500; stalls to 2.8 ms | Met on an idle host |
+| | The same seeds, with 22 to 94 s of steal time a run | | 1,473 of 1,500; stalls to 487 ms | Missed on a busy host |
+| `quiet`, 6 x 100, 335744f | Trips; handovers | 0; under 1 a minute | 0; 0; stalls to 5.7 ms | Met |
+| `etcd`, 1 x 12, c9fdce4 | Median of 10 kills, to a command or a write | 4 times sooner | 11.1 ms; etcd 69.9 ms, tuned 1 / 20 | Met: 6.3 times |
+| | Steady command or write, p50 | | 4.3 ms; etcd 11.4 ms | |
+| `ingest`, 3 replays of 8 s, on a busy machine | A master's mean load, % of a core | 30 | 31 / 32 / 27; with `waveforms` 32 / 27 / 27 | At the limit |
+
+None of these runs violated a promise.
+
+`bench/rolling/rolling_benchmark.py DIR --seed 830411 --seconds 110` had 2,200 of 2,200 faults on time at 975f6c1, through
+264 replacements of the 120 substations, 6 master restarts and the first two rounds of a key rotation.
+
+| `wabp run scenarios/FILE`, at 04d94f3 unless stated | Target | Measured, each with no violation |
+|---|---|---|
+| `crash_mid_decision.toml`, `--seed` 1 to 10, d8a487c | 9 of 10 on time | 10 of 10 |
+| `required_end_cut.toml` | Refused, naming the end | Refused: `missing_frames`, s0020 |
+| `both_masters_restart.toml` | Every decision kept | Kept; 21 of 21 faults on time |
+| `velmora_storm.toml`, three seeds at eb9450b and one run at f201c31 | 1,432 processes | 1,432; 19 / 19 / 19 / 20 of 20 on time; stalls to 64 ms |
+| The same storm on case1354pegase / case_ACTIVSg2000 / scigrid-de, d8a487c | | 1,232 / 1,278 / 499 processes; 19 / 13 / 19 of 20 on time |
+| `make demo`, and `taskset -c 0,1 make demo` | | 20 of 20 on time in both, with 120 and 16 substations |
+
+The tag `baseline` and commit 2d96436 ran alternately on the same three seeds (`--rows storm --seconds 20 --seed 951200 --wabp FILE`).
+Each ran with its own testbed, which accounts for much of the difference. The baseline's cores waited 25 to 39 s a run for
+the host, and those of 2d96436 at most 1.1 s.
+
+| | `baseline` | 2d96436 |
+|---|---|---|
+| Faults on time, of 400 | 388 / 395 / 398 | 400 / 400 / 399 |
+| Latency above path delay, mean, ms | 0.96 / 0.69 / 0.47 | 0.27 / 0.25 / 0.27 |
+| The same, maximum, ms | 10.9 / 7.0 / 6.7 | 0.82 / 0.70 / 1.15 |
+| Last required frame to command sent, p50, us | 68 / 63 / 60 | 33 / 28 / 35 |
+| The same, maximum, us | 4,160 / 2,970 / 1,310 | 140 / 110 / 113 |
+| Bolted faults within 15 ms of inception, % | 88 / 95 / 97 | 100 / 100 / 97 |
+| Resident set of the largest substation, MB | 9.3 | 7.5 |
+| Longest stall, ms | 212 / 156 / 49 | None / 1.1 / none |
+
+### The etcd comparison
+
+Three etcd members run on loopback, and a proxy delays their peer traffic by 4 ms each way. The conditions favor etcd: its
+client has no path delay, its paths have no jitter or loss, and after a kill the client starts a write on both survivors
+every 2 ms. The comparison takes the tuning with the lowest median failover time, from heartbeat / election timeouts of
+1 / 10, 1 / 15, 1 / 20, 2 / 30 and 5 / 50 ms. A steady write is durable on two members, whereas a wabp command does not wait
+for a disk, so the steady-state columns compare different guarantees.

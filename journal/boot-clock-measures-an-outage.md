@@ -69,3 +69,30 @@ synchronized, and it did not boot after such entries. That remains for installat
 
 In `HistoryClock`: `UncorrectedClocks*`, `RebootWithUncorrectedClocks*`, `CorrectionAfterAReboot*`, `SlewedCorrection*`, `CorrectionWhileNoNodeRuns*`, `WrongTimeSource*`, `RebootUnderAWrongTimeSource*` and
 `SubstationsThatReboot*`. All nine fail at 927992c. Five more require that no needless gap appears. `RebootUnderAWrongTimeSourceIsAGapWhereverTheClocksResume` holds run B as an expected failure.
+
+## Details at 4ae4ff9c
+
+From `docs/clocks.md` of that commit.
+
+### The history under wrong clocks
+
+refusals.md lists the gaps that steps of a whole area leave. A single wrong clock dates no coverage:
+
+| Case | Rule |
+|---|---|
+| A master distrusts its clock by over 10 ms | It logs no coverage. A query ends by its clock without the distrusted steps or, if it never trusted it, without an offset of over 1 s from a substation |
+| A substation's clock is behind | A master's coverage of a run of frames begins no earlier than the first frame's arrival, and begins anew if the frames' age jumps by over 64 ms under `clock_fault`. The substation discards its own intervals while its masters show it over 10 ms behind |
+| A substation repeats ticks | A pickup that the wrong clock dated suppresses no refusal of them |
+| A step of at most 10 ms | Coverage continues, although the clock is distrusted |
+
+Clocks that all start behind agree with each other. Each coverage entry of a master therefore holds its kernel's boot id, the wall clock minus
+`CLOCK_BOOTTIME`, and since when the kernel has bounded its error to 0.1 s. Entries of releases up to 0.6.0 lack them.
+
+| Between two processes of a master | Gap |
+|---|---|
+| The clock stepped back within one boot, and the peer did not run through the step | The whole outage, dated by the earlier clock |
+| It stepped forward within one boot, or a running master saw it slewed forward at over 400 ppm | As after a step of running clocks |
+| The host rebooted, and the peer did not run until its return | From the last entry until a master's kernel is synchronized. None is added if it is synchronized at the start |
+| Two boots of a host cover the same ticks, or a substation's restart lies inside its coverage | Also one tick at the end of the overwritten coverage: an outage of unknown length |
+
+Without a time daemon, the history thus stays incomplete after both masters' hosts have rebooted together.

@@ -106,3 +106,51 @@ On real processes, on a loaded machine, the first three scenarios above also gav
 - Without `--until`, a query of stopped masters ends at their last entry, so it cannot tell a finished run from two dead masters. It states `checked_until`.
 - A log that is found corrupt while its node runs may still receive a coverage entry that was already queued.
 - A query reads the last entry of every series, whatever its range. That grows with the number of outages, not with time; it was not measured on a log of years.
+
+## Details at 4ae4ff9c
+
+From `docs/refusals.md` of that commit.
+
+### Gaps
+
+A log **covers** a substation for an interval if the substation measured throughout, and that log holds a report of every fault that
+it saw. A coverage entry follows those reports in the log and is replicated in order, so no copy has the entry without them. A
+query subtracts the entries from its range; what remains for a substation is a gap, in which faults in its zones may be missing.
+
+| Node | Covers |
+|---|---|
+| Master | Each unbroken run of a substation's frames, and each interval in which its heartbeats say that it measured and did not pick up |
+| Substation | The time since it last left a pickup to a master. It logs this at its start, after a refusal of its own, while no master confirms its frames, and when an interval with unconfirmed time ends |
+
+Entries are written each second during a disturbance or an outage. In a quiet area the interval is an eighth of the quiet time, and at
+most 5 minutes; a running master extends its last synced entry when it is queried.
+
+`wabp audit` needs both masters' orders. A master covers its own while it loses no entry, and after a restart with the same log also the time in which it was stopped, once it has merged the logs of four of five witnesses and over a third of the substations, and lacks none of their orders.
+It covers its peer's while it follows that log. So a silent master leaves a gap until its log is merged or queried, and the gap stays if that log is new, salvaged or
+older than the peer's copy. A time in which both masters were stopped is a gap too. `spec/audit_copy.pml` checks these rules.
+
+| Event | Gap |
+|---|---|
+| A substation is down for any time; measures nothing or has an invalid reading for over 64 ms; or has a clock so wrong that masters drop its frames | That time, for that substation |
+| One master fails; both do, or frames are lost, while the substation has no pickup; a substation is replaced | None, unless both masters reboot with unsynchronized clocks |
+| Both masters fail, or their disks are full until they restart | From their last entry until the substation's last pickup that they confirmed |
+| A substation's log is not merged yet | The time that only it covered, until the merge |
+| A log loses entries (empty or corrupt disk, full queue) and no other log holds them | The time that only it covered |
+| A zone that the masters lack picks up together with one that they have | That pickup, although both have their rows |
+| All clocks of the area step back | The repeated time keeps its gaps, because a running node covers no tick twice. After a restart, so does each gap that lies wholly in that time |
+| All clocks step forward by over 0.1 s | The skipped time. The step may correct a wrong start, so each earlier gap also lasts one step's length longer, or until the step. That spares what a master's first process covered, unless it saw the step |
+| They step forward, and return | The time that they covered in advance; no earlier gap grows |
+| Every node crashes | From the last entries, so it may begin one entry interval early. If the clocks then start behind, the boot clocks give its end |
+
+After a backward clock step of under 1.05 s, a substation repeats no tick. The time that it skips is a gap at its last tick before the step.
+
+With `--from`, all uncovered time is a gap, also before the area's first start. Without it, the history starts when the last substation was first
+covered, and at most 1 minute after the first master's start. It starts earlier at any earlier row or gap, and at a logged epoch that precedes
+that master, which shows that logs were lost. If every log of an area is lost, only `checked_from` shows that.
+
+The time before a zone entered the queried logs is a gap if the query names the zone and `--from`, or if the deployment has a retired area.
+The time in which a zone has left one area and not yet entered another is a gap in a query of both.
+
+Releases up to 0.4.0 logged no coverage, and their substations refused every zone for an outage. Those refusals read as gaps,
+and so does the time from their last entry until the upgrade. Their
+masters' refusals of a silent area and their `no_holder` refusals cannot be told from true ones, and stay refusals.

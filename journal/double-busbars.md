@@ -52,3 +52,25 @@ An idle tie that read open, a tie that had just opened, and a bay without curren
 
 Every double busbar raised `bad_measurement`, which the check under load found. A healthy monitor returns `Tick::max()` as the start of its mismatch, and the comparison with a time in nanoseconds overflowed to -1 ms.
 The delay now has the unit of a tick.
+
+## Details at 4ae4ff9c
+
+From `docs/fault-rule.md` of that commit.
+
+### Double busbars
+
+All bays of a double busbar form one bus zone, whose differential needs no position. The selector
+disconnectors then divide it into parts, and a trip opens only the bays and couplers around the one part whose currents do not sum to zero. A
+failed breaker trips the parts beside it. A bay on both busbars, or with an unknown position, joins them. Each bay uses the VT of its own busbar.
+
+| Evidence | Result |
+|---|---|
+| The positions balance the load, and leave one part unbalanced in the fault | That part trips |
+| They do not, or show a tie, but moving one loaded bay explains both, and no tie does | That explanation holds. After 0.6 s of unbalanced load, `bad_measurement` is raised |
+| They show a tie | Both busbars trip once it carries a current that saturation cannot explain, which can take a cycle |
+| A CT saturates before the differential operates | A selection that every bay fed holds for a cycle |
+| Two explanations need different closed breakers, or none fits: both busbars are faulted, a CT saturates at once, or the only infeed was idle | Refused |
+| A selector that reads open would carry no current if it were closed: its bay has 1.5 to 20 times the coupler's current, in the load and in the fault. With an open coupler, the busbars' voltages are equal | Refused |
+| A closed bay has no current, and reads on no busbar; or its transfer may have been missed, because the coupler has under about 0.4 pu of load, or the load has shown a tie that no input did | Refused. Such a tie raises `bad_measurement` until an input changes |
+
+A block or a setting applies to the whole zone. A fault of the second busbar during that of the first gets a window once the first is cleared.

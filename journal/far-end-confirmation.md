@@ -84,3 +84,25 @@ An end that stops, or is cut off from everything, within 8 ms of the inception n
 `failures/lost_acknowledgements` cut all of one end's datagrams at the decision, and now cuts those to the masters.
 
 [A reply to the far end](time-to-the-trip-signal.md) has since removed the 4 ms in the tail, and [the earlier instant](bugs/pulse-after-a-discharge-tripped-a-line.md) is now bounded too.
+
+## Details at 4ae4ff9c
+
+From `docs/fault-rule.md` of that commit.
+
+### Persistence interlock
+
+A master decides about 3 ms after the inception, when a fault still equals a pulse from lightning or an arrester. The substations measure on while
+the command travels. Each sends its trip signal once the zone's instantaneous differential has spanned 8 ticks, which no pulse of up to 7 ms does.
+
+| Zone | The substation trips when, in one phase |
+|---|---|
+| Line, transformer | The differential is *persistent*: it has kept its sign for three ticks, above half its phasor and the charging bound, and 7 to 9 ticks earlier had a fifth of that phasor, and five times the charging current or the whole phasor. Or it flows 7 ms or more after the deciding tick: like that, or with one sign for six ticks, as behind saturated CTs. Unless every end feeds it, it must exceed the bound for saturation. After a through current of a fifth of its size, only that bound of two cores counts. With linear cores it is at most the load plus twice that current; otherwise the load plus five times what the smaller ends have read, or only the saturated CTs' outflow if all were linear at the decision |
+| Bus | The differential has exceeded 0.07 pu and a quarter of its peak in 8 of the last 40 ticks. While the voltage changes by over 0.3 pu, the small rest that saturated CTs report counts too. No tick counts that the collapsed reading of a through current could explain |
+| Breaker failure | At once |
+
+The ends of a line send each other their records directly, every 3 ms while they see a fault nearby. Once they see a differential or have a command,
+they do so at every tick, and a copy goes through a neighbor or a witness. A line therefore trips about 8.5 ms plus the path between its ends after the inception, or when the command arrives if that is later.
+If that path is cut, the master repeats its command with the first persistent records. That takes about 6 ms longer, and misses the deadline if the end's path from the master exceeds about 7 ms.
+
+The deadline includes the wait. If it passes first, the verdict is `not_persistent`. The fault is then `late` and names the substation; it is never
+refused, because the other end may have tripped. A pulse of over 3 ms therefore leaves a `late` row without an execution.

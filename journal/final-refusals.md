@@ -161,3 +161,61 @@ off, because the interval entry means "before this process started".
 A reader omits a refusal whose final time is up to 5 s ahead of its clock, since a substation logs one early. The check under load (seed 4100043) stepped both masters back by 3 s. Their answers then
 had 79 rows instead of 96, inside the checked range and without a gap. Release 0.6.0 does the same. A master now compares with its clock less the distrusted error, and no reader
 omits a refusal that the log's own coverage has passed. `AdminService.ClockThatIsBehindHidesNoFinalRefusal` tests the first rule; no test covers the second.
+
+## Details at 4ae4ff9c
+
+From `docs/refusals.md` of that commit.
+
+### When a master refuses
+
+A zone gets a candidate window when:
+
+- a terminal is disturbed, in either direction, and a record is missing or bad;
+- a terminal's current changed during a gap of over 8 ms in its records, unless the zone is a bus and the next record shows that it stayed balanced; or
+- a terminal is disturbed, and the differential operates without a trip or exceeds the shunt bound, 0.34 pu and 8.5% of the through current.
+
+Complete records without a fault cancel the candidate, unless it had over 0.34 pu of differential current, or the zone is
+now open or de-energized and 20 ms have passed. Nor do they if one end pointed towards a branch while another had bad quality for 20 ms, or lost that many frames of an overcurrent that has ended. This master's decision of the same fault cancels it too, and that of a later one postpones it past the command deadline. If only the peer decided the fault, the candidate takes the executed window, and the history merges its refusal into the decision. Otherwise the master refuses it when it
+closes, and consecutive windows cover a longer disturbance. A fault that has tripped the rule opens no further candidate while its current flows without interruption, for up to 1 s.
+It is interrupted once the differential current of its faulted phases, or the bus's mismatch, has been absent for 10 ms, even in records of bad quality.
+After that, a terminal that still reports the trip cancels no candidate.
+
+### When a substation refuses
+
+A substation refuses, as `no_holder`, a zone whose terminal picked up, unless it hears a holder and a master's heartbeat confirms
+that it received the window's frames and that its report, if one is needed, is durable.
+
+| Cause | Written |
+|---|---|
+| Both masters are silent | 105 ms after they fell silent (250 ms if one was already silent), so at once during a longer outage |
+| No holder, no master received the frames, or none has the same zone (`config_mismatch`) | Within 340 ms |
+| A master's report waits for its disk | Within 2 s |
+
+Congestion or a stalled host can hold up the confirmations of masters that did receive the frames. Queries therefore omit such a refusal once the masters cover the substation throughout
+its window: their logs then hold the report of any fault. The entry stays in the log, and still forbids a later trip.
+
+If its clock has stepped by 1.05 s or more since it was last trusted, it dates the refusal without those steps. A clock that was never trusted, and is
+that far behind or over 5 s ahead, is corrected by the masters' heartbeats. Under a distrusted clock, and in time that a step repeats, the reason is `bad_quality`, which is never omitted.
+
+A master whose disk is 1 s behind confirms without it, except the windows up to its latest refusal or unconfirmed decision in that
+substation's zones. An executed decision needs no master's disk, because the breaker logs hold it.
+
+### When a master may decide
+
+A master needs a tick at which the present fault did not exist. Complete records or their checkpoints prove one if the
+differential is healthy and, at every closed terminal:
+
+- each phase-to-ground and phase-to-phase voltage was over 0.5 pu; or
+- each lower voltage has not risen since, so that a fault masked then would still be masked; or
+- the undervoltage had lasted 3 s, or is that of a failed VT without overcurrent.
+
+It decides only if all of these hold:
+
+1. No refusal whose window starts later than 42 ms before that tick can become final before the command's deadline.
+2. It has seen no other window trip since the zone was last isolated or healthy under voltage.
+3. The peer cannot have commanded another window: this master has held authority since that tick, or has lost no records that
+   could hide one, or the peer's first notice after the handover shows no decision of the zone since that tick.
+
+Otherwise it refuses with `window_closed`. These conditions do not affect a fault that is decided within 32 ms of its
+window's start in a zone that was healthy under voltage. They affect one that is unmasked after a handover, a gap or a
+refusal. Breaker-failure stages are exempt, because a timer in the substation fixes their window.

@@ -81,3 +81,29 @@ Both on one machine and the elastic clock, so their lag measures nothing.
   also stays out of the substation.
 - The test of a restarted replica failed in CI, seemingly from load. It failed at 3 of 100 phases of its start time on any host: the
   harness called the replica once a millisecond, although its deadline asked for an immediate call. None of 400 failed afterwards.
+
+## Details at 4ae4ff9c
+
+From `docs/grid-simulator.md` of that commit.
+
+### The feed in real time
+
+Each area has a *replica*: a process on the area's distributor host that simulates the whole grid and serves that area's
+substations. All replicas apply one log of inputs, which the *sequencer* on the coordinator's host writes: time 0, trips and
+clock errors. A further replica there records the ground truth; no measurement waits for it.
+
+- Every 2 ms the sequencer seals the log up to 32 ms ahead of the present, which the breaker opening time allows. That is 45 ms
+  between machines, and 150 ms while the grid is quiet. It gives each input the last sealed tick, and waits for no replica.
+- A replica sends each substation a batch of states at most every 10 ms, and relays trips, which are repeated until the
+  sequencer acknowledges them. Both hops are sequenced UDP with retransmission.
+- A restarted substation gets a snapshot. A replica that was cut off or restarted replays the log and catches up.
+- Every 20 ms each replica reports a hash of all its solutions so far. If two differ, the run is invalid. With one build and one C
+  library, the solutions have the same bits on every x86-64 processor.
+- The *lag* of a tick is the time from when it was due to be sealed until a replica had simulated it. `simulator_lag` in the
+  report has its distribution. On one machine a lag over 200 ms makes the run invalid.
+  On several, one over 100 ms is a `feed_stall` event of that area, and one over 2 s makes the run invalid if the replica was in contact with the sequencer.
+
+The feed is not authenticated, so run the testbed on a closed network.
+
+Each batch carries a horizon: the last tick whose changes are complete. A source withholds later ticks for 200 ms, so a
+stall of the host delays measurements but never falsifies them. After that they are invalid.

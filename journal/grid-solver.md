@@ -90,3 +90,61 @@ workspace instead of by merging indices. These were made together, and not timed
 | After | 0.077 (1.8) | 0.080 (2.0) | 0.11 (4.0) | 0.11 (10.4) |
 
 On the machines, a replica went from 65% of a core, behind, to 29%. AVX2 was not used: the three loops are now a third of the time, and a second code path would have to give the same bits.
+
+## Details at 4ae4ff9c
+
+From `docs/grid-simulator.md` of that commit.
+
+### Network model
+
+The three sequence networks are solved as phasors after each change, with any number of simultaneous faults of any type.
+Lines are pi sections with two to four ends. Transformers have a ratio, a phase shift and a vector group; one with three
+windings is a star, and its faults are at a bushing. A closed breaker of `breakers.csv` is a reactance of 10^-6 pu, and a
+disconnector a third of that. Sources are
+voltages behind their subtransient impedance, and loads are admittances.
+
+The pre-fault state takes its source angles from a DC power flow in which an island's sources share its load, and holds
+each source bus at its voltage setpoint. A load bus outside 0.94 to 1.08 pu gets voltage support. All load is scaled
+down if it would put more than 35 degrees across a branch.
+
+Not modelled: rotor dynamics, off-nominal frequency, inrush, and mutual coupling of parallel lines.
+
+`build/tests/power_tests` compares every branch current of 76 cases with power-grid-model 1.9.68: four fault types, bolted
+and through 20 ohm, on buses, parallel and tapped lines, behind six kinds of transformer, two of them with three windings, with an open end, and three at
+once. The tolerance is 1% or 0.01 pu. The largest difference of a phasor is 0.25%. `tools/make_short_circuit_reference.py`
+regenerates the reference data.
+
+### Faults and breakers
+
+| Subject | Behaviour |
+|---|---|
+| Element | Drawn from those that the area owns, that have been closed for 100 ms, and that have such a path to a source. A fault with `name`, `relative_to` or named plant is placed before the run, and other faults avoid its element and its supply for 1 s before it. If there is no element, the run is invalid. |
+| `terminal:NAME` | An end through which the network feeds the fault; with `element_name`, the first such end. `position` is measured from it, and `stuck_breaker` applies to it. For a repeated fault it denotes the next occurrence, or one that began under 50 ms ago. |
+| Type | If not given: `ag` 65%, `bc` 15%, `bcg` 12%, `abc` 8%. |
+| Storm | The first fault at once, the others at uniformly random times. Half are bolted; the others have 0.5 to 5 ohm or, for half of those to ground, 5 to 50 ohm. Lines have a fixed random rank, and are drawn with the weight rank^-`zipf_exponent`. |
+| Detectable | A fault whose own current, as a one-cycle phasor, reaches the documented pickup of the fault rule. |
+| Breaker | Opens 33 to 50 ms after its trip; each has its own time. With one pole open, its position reads closed, and the secondary arc goes out at once. |
+| Local relays | They follow the switches' states, not the plan's zones. Zone 2 trips 333 ms after inception, and the breakers around a stuck one trip at 453 ms. The far ends of a station without DC supply trip at 333 ms for its buses, and at 453 ms for its branches; a generator in it feeds the fault until 650 ms. With `local_clear_ms`, all ends are open by that time. |
+| Return to service | All ends together, 250 to 300 ms after the last one opened, or `reclose_after_ms` after clearance. A `permanent` fault strikes once more at that reclose. A stuck breaker is isolated 50 ms after clearance. |
+| `ct_saturation` | For 150 ms from inception, on the fault's terminal and on the CT through which most current reaches the node behind it. |
+| `instrument_failure` | One phase or all three, of the VT or of one core of the CT, drawn from the seed. |
+| `power_swing` | The western half of the area's sources swings by up to 60 degrees at 1 Hz. |
+| `overload` | The area's loads ramp to 1.8 times in 250 ms. |
+
+### Speed
+
+`cmake --build build --target grid_simulator_benchmark && build/bin/grid_simulator_benchmark`, on one core of a 32-core
+AMD EPYC VM that other work loaded fully:
+
+| Load | CPU time a simulated second |
+|---|---|
+| 120 substations, 20 faults a second | 7 ms |
+| 120 substations, 200 faults a second | 80 to 100 ms |
+| 1,400 substations, 320 faults a second | 0.56 to 0.85 s |
+| One area's replica of those 1,400: lag of 4 ms at p99.9 on a core of its own | 0.16 to 0.18 s |
+| 2,000 substations, 320 faults a second | 0.59 to 0.85 s |
+| One substation's source, with a bus and four two-core CTs: idle, and with a step every 10 ms | 0.2 and 0.5 ms |
+
+The time step is 1 ms while the scenario's peak faults a second times the number of buses is at most 100,000, 5 ms up to
+250,000, and 15 ms above. Inceptions and breaker operations are then delayed to the next step; the report has the actual
+times.

@@ -67,3 +67,39 @@ None of the four tripped a line in 9,000 cases with `--coincident --clock-error-
 came first, because it adds the errors in full. But it counts the instruments' errors and 0.6 ms twice, and it refused a plain fault of
 `end_fault_after_closure.toml`. The chosen one equals the differential's own threshold at 0.6 ms, and grows from there. Two attempts failed: with one core, the second slope in every phase with overcurrent at both ends refused
 a fault beside a dead VT and over 10% of closings onto a fault. It now applies only to a phase that feeds a fault behind an end, and not at all while the other ends are open.
+
+## Details at 4ae4ff9c
+
+From `docs/clocks.md` of that commit.
+
+### Line alignment
+
+0.1 ms is 2.2 degrees at 60 Hz. Each end of a branch between substations puts into its checkpoints the angle of the
+positive-sequence voltage at the midpoint or junction, V - share × Z × I. On a healthy branch the ends differ only by their clocks.
+
+| The end's state | Tolerance of its angle |
+|---|---|
+| Normal | 2.1 degrees (class 3P), plus 10% of the voltage drop and the drop of the current's error bound |
+| No `impedance` | 2.1 degrees, plus the drop of its current across 0.5 pu |
+| Open, just closed, without both a position and a current in each phase, on a faulted bus, or with a phase under 0.1 pu | The bus voltage's angle, within 39 degrees; 45 for two ends together |
+| Under 0.25 pu; in the previous row's states, 0.5 pu | No angle |
+
+A steady through current bounds the angle too. The best checkpoint gives the bound on the misalignment, which grows by 10 us a
+millisecond of its age: two clocks that drift apart by 5,000 ppm each. Without any, the bound is 16 ms. A gap in the measurements
+expires the checkpoints before it.
+
+| Case | The line | Refusal |
+|---|---|---|
+| A checkpoint fits a healthy line whose ends are over 0.6 ms apart | Does not trip, and raises `line_misaligned` | `misaligned` |
+| Rotating an end by up to 72 degrees makes the three phases' currents sum to zero, within 4% | Does not trip | `alignment_unverified` |
+| The bound is at most 0.6 ms | Follows the fault rule | |
+| The bound is larger | Trips only if no rotation and time shift within the bound explain its currents, together with each phase's saturation bound and whichever cores are right | `alignment_unverified` |
+
+A fault that one end feeds must therefore outlast the bound. That takes a cycle with a dead far bus or with neither voltages nor
+load, and a balanced fault that all ends feed equally is then refused.
+
+#### Closing onto a fault
+
+An open line's bound is 2.1 ms at 60 Hz and 2.5 ms at 50 Hz, plus the angle between its buses. An end that reads `open` may have
+closed that long ago. The line therefore trips once the closed end's current of that long ago exceeds twice the ends' charging bounds.
+In the transient class `switch_onto_fault`, 99 faults up to 30 ohm took 6.0 ms at the median and 13.3 ms at most, from the closing of the first pole.

@@ -97,3 +97,86 @@ run half as long, with a shard for each witness and each master. The masters' sp
 Smaller shards did not suffice for 360 substations in one area at 20 faults a second. On time were 23 of 120 under the
 moderate policy; 8 of 60 with its shards reduced to 1 and 30 sources, which moved the backlog into the masters; and 47 of
 60 under the ample policy. Each is one run, so the policies' thresholds stayed.
+
+## Details at 4ae4ff9c
+
+From `docs/testbed.md` of that commit.
+
+### Course of a run
+
+1. The launcher plans the grid, writes each node's configuration and keys, and starts the processes.
+2. Time 0 follows once every area has a holder, a bidding standby, and frames of good quality from every substation.
+   If that takes over 45 s, the run fails and names the area. It fails sooner if, for 10 s, nodes wait for a core most of the time.
+   Time 0 then waits up to 1 s more, until each master has learned that its peer reaches every substation.
+3. The scenario runs. Before each restart the node's durable log is archived for the checker.
+4. The network stops, the daemons get SIGTERM, and the checker judges the record.
+
+| Exit status | Meaning |
+|---|---|
+| 0 | No promise was violated |
+| 1 | A violation. A daemon that ends although no event killed it is one |
+| 2 | Bad input, or an output directory that cannot be used |
+| 3 | Invalid run: an event could not be placed or never fired, or the testbed could not offer the load |
+
+The testbed counts as overloaded in these cases. Shorter stalls are listed in the report and leave the run valid.
+
+- The link emulator's median lateness exceeds 2 ms, or it drops over 1% of the datagrams, flood copies included.
+- On one machine, substations wait over 256 ms for a core, after which they skip measurements.
+- A replica of the grid simulator falls 200 ms behind, or its results differ from another's. No further fault starts, and the run ends 3 s later. Faults that began since
+  then had no valid measurements and read `undetectable`, so such a run has no meaningful on-time share.
+- A trip signal takes so long from its substation to the grid simulator that the breaker opens over 100 ms after it.
+  The breaker-failure stage that a correct substation then starts is listed among the reasons. Any other violation
+  remains one. `trip_signal_delay_ms` in the report has the delays.
+
+The launcher warns if the host's own clock is stepped, because the nodes then refuse faults as after a `clock_step`.
+
+While over 24 faults are active, the grid simulator's time step is at least 5 ms, and over 32 it is 15 ms.
+Where it is 15 ms anyway, over 56 active faults put inceptions and the backup relays on a step of 45 ms; wabp's trips keep 15 ms.
+
+No process outlives the launcher, whether it ends normally, by Ctrl-C or by SIGKILL. Runs can share a machine: each
+reserves one free UDP port and gives every node a loopback address of its own with that port, which the node keeps
+across restarts.
+
+### Processes
+
+| Name in `ps` | Job |
+|---|---|
+| `wabp` | On the coordinator, the control plane: the hosts' connections and the scenario's events. On another host, its connection to the coordinator |
+| `wabp-sequencer` | The sequencer and reference replica of the grid simulator |
+| `wabp-agent` | Starts, kills, pauses and restarts the nodes of one machine |
+| `wabp-replica` | One area's replica of the grid simulator: serves its measurements, and relays its trips |
+| `wabp-emulator` | One shard of the link emulator, or the thread pool with all shards of the dedicated cores |
+| `wabp-delay-line` | With `--delay-mode total`: holds the datagrams from other machines until they are due |
+| `wabp-recorder`, `wabp-heartbeat`, `wabp-collector` | On several machines: stream the host's record, note its outages, and store other hosts' records |
+| `wabp-switchyard` | With `--process-bus`: the merging units and breakers of 12 substations |
+| `wabp-clock` | Advances the elastic clock, which the preloaded `libwabp-elastic-clock.so` reads |
+| `wabp-idle` | With `--idle-polling`: spins on one core at the lowest priority |
+
+Every peer address in a node's configuration is that of the node's emulator shard. The shard identifies the sender by
+its source address and the destination by the datagram's header, applies the network model, records the datagram for
+the checker, and delivers it when the delay has passed since the kernel received it. Datagrams in flight outlive their
+sender. With shared queues, which read each datagram's DSCP, all shards run in one process. In a pool, another thread takes over a delivery that is 0.25 ms overdue. The report gives the emulator's own
+lateness and, among the host's measurements, the steal time and the stalls of emulator threads and substation cores.
+
+### Scheduling
+
+The launcher sizes itself to the cores of its affinity mask, so `taskset` confines a run. Where the kernel permits
+SCHED_FIFO (root, `CAP_SYS_NICE` or `ulimit -r 45`), the processes use it; none of those spins. Otherwise they use the
+default scheduler and are not pinned; so do those of a master's host with at least 4 cores in a run on several machines.
+On one machine the daemons run without address randomization, which saves processor time.
+
+On one machine with SCHED_FIFO, the launcher dedicates cores if they suffice: one to each master, 3 and one more for each
+45 substations to the link emulator, and one to each 10 to 23 substations or, if that is more and they are free, to each witness. Four stay shared, for the grid simulator
+and all log threads. On a smaller machine the emulator and the shared cores give up two each, so one area of 120 substations needs 14 cores, and one of 360 needs 30.
+Every 100 ms, substations move from the cores on which they waited longest to those on which they waited least. If only the areas with grid events fit, their masters and
+emulator threads get dedicated cores, and their substations a higher priority. All other nodes follow this table:
+
+| Capacity | One area of 120 substations | Cores | Emulator wakes at most every |
+|---|---|---|---|
+| Ample | 24 cores or more | Pinned; busy processes get their own | 25 to 100 us |
+| Moderate | 10 to 23 cores | Balanced by the kernel | 0.25 to 0.5 ms |
+| Scarce | Fewer; also 16 areas on 32 cores | Pinned; an area's witnesses share one with their shard | 0.5 to 1 ms |
+
+With scarce capacity on one machine, a scenario without an `[authority]` table runs with `bid_interval_ms = 2`,
+`failure_timeout_ms = 3.5`, `idle_failure_timeout_ms = 50` and `grant_margin_ms = 6`, and the launcher says so.
+Areas on dedicated cores keep the defaults. Latencies are representative only there or with ample capacity; benchmarks has them.

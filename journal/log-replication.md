@@ -58,3 +58,72 @@ a second, because the peer's growing log looked like a backlog; the flag now fal
 
 On a machine with a load average near 90 and a shared disk, the transfer had written 457 MB after 54 s, when it was
 stopped. The target holds only with a free core and disk at each end.
+
+## Details at 4ae4ff9c
+
+From `docs/log.md` of that commit.
+
+### Disk failures
+
+| Disk | Behavior |
+|---|---|
+| Stalled for 500 ms | Alarm `disk_stalled`. Entries wait in memory; nothing new becomes saved |
+| Full, or returning errors | Alarm `disk_failed`. Entries wait in memory, replication stops, and the log is opened again every 100 ms |
+| Power loss | Only unsynced entries are lost, and none of them was sent to another log or confirmed |
+| Empty, or an old copy | A master is refilled from its peer and the substations, with its own former entries. Alarm `history_incomplete` until then |
+| Corrupt | The files move to `corrupt-N/`, each entry with a valid checksum, except coverage, is copied into a new log, and a master is refilled. What no other log refills is a gap |
+| Returning read errors | As if corrupt. While a block is unreadable, the directory is named `corrupt-N.pending`; it is salvaged again at each start, and once the block can be read. Remove the extension to end that |
+| Files deleted or replaced while the node runs | Nothing is confirmed until the node has written the log again from its open files. The files that it finds in their place move to `corrupt-N/` |
+| Data directory moved within its file system while the node runs | The node continues in the moved directory, and does not use the old path |
+
+Protection continues in each case, at start-up too. At each start a node checks its write-ahead log, and then verifies every record,
+the index and SQLite's structures in the background. A master confirms nothing before that has finished. The verification repeats after
+1 minute plus 10 ms for each entry, and when a query of the master's HTTP API meets damage.
+
+Limits:
+
+- The queue to a stalled or full disk holds 8 MiB in a master, of which 4 MiB (about 15,000 line trips) is reserved for
+  entries other than frames and recordings, and 512 KiB (about 2,000 executed commands) in a substation. Further entries are dropped
+  and counted in `wabp_log_dropped_entries_total`.
+- A substation's lost log is not refilled; the masters keep what they merged from it.
+- Damage to the last commit of `log.sqlite-wal`, or the loss of its end, is detected through `log.sqlite-shm`. If a power loss has
+  also taken that file, it counts as a torn write: the log continues from the previous intact commit, and is refilled like an old copy.
+- Only the two masters hold an area's former catalogs. If both copies of one are destroyed before a refill, queries
+  take the names for its period from the nearest remaining catalog, and show settings only if their hash matches.
+- An order that a master rejected under release 0.5.0 or earlier may be in that master's log only. Its loss shows as no gap.
+- A backup of a master that holds all of its coverage entries that the peer has merged cannot be told from its intact log.
+- Nothing is deleted.
+
+### Protocol
+
+A master pulls from its peer and from each substation. A **position** is an entry count and the sum of those entries'
+hashes, so it identifies content: in a replaced or rolled-back log it is not found, and the transfer starts from the
+beginning. An **incarnation** is a random number for one opening of a log.
+
+| Message (type code) | Fields | Meaning |
+|---|---|---|
+| `LogRequest` (64) | incarnation, position, is_long_poll, awaited_tick, batch_hash, missing_fragments | Asks for the batch after a position. A long poll is answered when the log grows |
+| `LogFragment` (65) | request_hash, batch_hash, fragment_index, fragment_count, ends_response, bytes | Up to 1,120 bytes of a batch |
+| `LogSolicitation` (66) | | The sender holds no request of that master |
+| `LogConfirmation` (67) | incarnation, position | The sender has synced every replicated entry up to this position of the receiver's log. Repeated every 100 ms |
+
+A batch is the source's incarnation, the end position, a flag for the end of the log, the uncompressed size (0 if it is
+not compressed) and the entries, each after its 16-bit size. It covers at most 4 MiB of a master's log or 16 KiB of a
+substation's, and is compressed with zstd from 32 KiB on. A confirmation from a new incarnation replaces the
+saved mark, which thus falls back when the peer has lost its disk. An idle substation exchanges no log messages.
+
+### Measurements
+
+`bench/log/restart_benchmark.py --seed N`, after building the target `write_history`, restarts a master with 1,000,000
+decisions (6,000,000 entries) beside a nearly empty holder. It runs 120 substations as real processes in a continuous
+storm of 20 faults a second, over 9 ms paths with 0.1% loss. Seeds 1080400 and 1080401 at commit e5c54fe,
+on an otherwise idle 32-core AMD EPYC VM:
+
+| | Target | Measured |
+|---|---|---|
+| Restart until fit | 1 s | 0.26, 0.19 s |
+| Restart until the logs are equal | 60 s | 37.5, 36.1 s |
+| Trips during the transfer, by `wabp decisions` | none late | 1,405 of 1,405 on time, beside 8 refusals; the slowest took 10.1 ms |
+| `wabp explain` | 0.1 s | 0.034, 0.021 s |
+| Peak resident memory of the sending and the receiving master | 64 MB | 55 and 38 MiB |
+| Peak resident memory of a substation under `wabp run` | 8 MB | 7.4, 7.5 MiB |

@@ -275,3 +275,39 @@ Those runs' traces gave these causes of the decisions that a substation did not 
 Grants queue with a fault's frames on the way into the holder's machine, and witnesses
 [lengthen them](../docs/internals/authority.md#adaptive-leases) after the first few lapses. The probe's late count covers only the opposite
 direction.
+
+## Figures at 4ae4ff9c
+
+From `docs/multiple-machines.md` of that commit.
+
+### Measured results
+
+The machines were AMD EPYC VMs on shared hosts, joined by a tunnel that runs on their own cores (MTU 1,500, 2 ms round trip when idle). Their speeds differ by up to a factor of two, vary between runs,
+and some had half of their time stolen. Settings are the defaults. `bench/hosts/time_breakdown.py` prints these figures from `report.json`, and [the journal](where-the-time-goes.md) has every run.
+
+`many_machines_storm.toml` on 32 machines, three runs alternating with 0.6.0. Masters had 8 cores, the coordinator 4, and the others 2. No run had a violation.
+
+| | `added` | 0.6.0, `added` | `total`, one run |
+|---|---|---|---|
+| Faults missed | 7.0 / 14.3 / 5.5% | 17.3 / 13.5 / 11.8% | 1.8% |
+| Probe pairs late | 1.7 / 5.6 / 3.7% | | 0.7% |
+| The same on the faulted lines | 2.6 / 9.1 / 3.9% | | 0.7% |
+| Handovers | 1 / 8 / 6 | 144 / 134 / 190 | 0 |
+
+The faults on time took a median of 9.0 ms from the last required frame, and 18.9 ms from inception. In two runs each of `many_machines_failures.toml` and `many_machines_pauses.toml`,
+37% of the faults that a kill interrupted were missed, and 48% of those that a pause did (0.6.0: 33%). One of those runs violated P4 with a gap of 108 ms in the history.
+
+`many_machines_all_areas.toml` has run once, on 199 machines with too few cores, and before masters could skip ticks. It missed 46% of 23,040 faults beside 23% of the probe pairs, and violated P4 103 times.
+
+### Memory over an hour
+
+`wabp run` on one 8-core VM, at commit e81637b: `storm.toml` extended to 72,000 faults in 3,600 s. Every daemon's
+resident set was sampled every 10 s.
+
+| Largest resident set | Target | 1 min | 30 min | 60 min | Largest growth of one process in the second half |
+|---|---|---|---|---|---|
+| Master | 64 MB | 33.9 MB | 34.6 MB | 34.6 MB | 0.07 MB |
+| Substation | 8 MB | 7.50 MB | 7.51 MB | 7.52 MB | 0.03 MB |
+
+The run shows memory only. The machine was saturated, the launcher's limit on a stall of the grid simulator was raised
+to 60 s, and the record was not checked.

@@ -42,3 +42,40 @@ unbroken counts, which no line can see. The limit now also applies to a least de
 - 719 of 2,080 faults were refused: a stream is invalid for at least 200 ms, and for good while it is far off.
 - One fault was neither tripped nor refused. It was in a transformer of the substation that had stepped, whose stream returned 85 ms after the inception. The replay keeps no coverage; the product now shows that time as a gap.
 - A unit that pauses and continues with unbroken counts looks like a queue. It is an assumption.
+
+## Details at 4ae4ff9c
+
+From `docs/clocks.md` of that commit.
+
+### Merging units
+
+A step of a merging unit's clock makes its sample counts skip or repeat. Lost and duplicated frames do so too, but do not change
+the delay from a sample's time to its arrival.
+
+| The stream | Is invalid |
+|---|---|
+| Within 200 ms of a skip, its delay is 0.2 ms under the least of the second or two before | For 200 ms after the last such sample |
+| Repeats a count with other values | For 200 ms |
+| Is over 1 ms ahead of the host | While it is |
+| Is over 8 ms late at its start, after a skip or a repetition, or by a drift | Until a sample arrives sooner |
+
+A stream that is valid again is thus under half a cycle from the host's clock, and the lines measure the rest.
+
+#### One unit against the others
+
+Each `sv_id` counts as one unit. A CT whose two cores come from different units needs nothing more, since a zone must operate on either. For any
+other CT, the substation bounds its unit's *skew* against the rest:
+
+| Evidence | Bound |
+|---|---|
+| The streams' least delays | Their spread, plus 2 ms for unequal units |
+| A steady current through a metered bus section | The angle between the unit's currents and the others', plus 2 degrees and 0.02 pu. It grows by 5 us a millisecond |
+
+| Zone | Use of the bound |
+|---|---|
+| Bus | A phase does not trip while shifting one unit within its bound, plus the angle of 0.17 pu, balances it. An onset that such a shift balances counts as external |
+| Line whose VT has another unit | It adds to the bound from the voltages |
+| Transformer whose ends have different units | It is the bound on their misalignment |
+
+Under load the bound is about 0.2 ms. Without load, or beside an unmetered feeder, a trip takes up to 5 ms longer, and a fault that saturates
+its CTs is refused. Giving each core its own unit avoids that.

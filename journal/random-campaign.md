@@ -182,3 +182,135 @@ After all clocks of an area had been an hour ahead, the window trackers kept tho
 clock step was rejected: a master whose own clock steps back and is corrected would forget the refusals of a fault in progress. A tracker now restarts
 once the clock is trusted and it has seen a tick more than 2 s ahead, the regression at which substations restart their ticks too. After a smaller
 step its zone waits up to 2 s for the clock.
+
+## Figures at 4ae4ff9c
+
+From `docs/simulation.md` of that commit.
+
+### Results
+
+#### Mixed campaign
+
+`wabp campaign --seed 15000000 --runs 1100`, on commit 0f6eaec: 188,382 faults, and no healthy trip. The scenarios include clock drift of up to 5,000 ppm,
+orders, grid changes, and CTs with one and two cores. Two runs failed, each with a known issue:
+
+| Seed | Finding |
+|---|---|
+| 15000138 | P4: a breaker-failure stage was neither decided nor refused |
+| 15000260 | The recovery probe's fault was refused |
+
+#### Classic campaign
+
+`wabp campaign --class classic --strict --seed 3200000 --runs 2000 --max-failures 2000`, on commit b9ec869: 4,146 faults.
+17 runs (0.85%) failed, all only with `--strict`: a fault was refused or late without an injected cause. Eight of the misses were
+line faults, three bus faults and six recloses onto a fault.
+
+#### Stations
+
+`wabp campaign --class NAME --one-core-percent 0`, on commit e0378155, with the first 30 and 50 of each hundred seeds. No run below violated a promise; seed 4100827 has an [unreported stuck breaker](wrong-disconnector-positions.md#an-open-finding). The goal without failures is 99.9% tripped;
+[the misses](saturation-at-bays.md#what-stands-in-the-way) mostly follow another fault.
+
+| Class | First seed | Runs | Faults | On time | Late | Refused |
+|---|---|---|---|---|---|---|
+| `stations` | 4200000 | 90 | 2,029 | 1,997 (98.4%) | 14 | 18 |
+| `station_failures` | 4100000 | 200 | 4,595 | 3,988 (86.8%) | 45 | 561 |
+
+In a storm on 120 substations, `station_layouts = "mixed"` raises a master's busiest second from 85 to 94 Mbit/s (the highest of three seeds).
+
+#### Failure classes
+
+`WABP_FAILURE_SCOPE=host wabp campaign --class NAME --substations 10 40 --one-core-percent 0 --runs 60 --seed 8000000`, on the authority protocol of 4527999 and on 0.5.0.
+A class has 3,000 faults, and `storm` 6,000. Six runs of `standby_crash` had a [needless gap](bugs/needless-gap-beside-a-restarting-standby.md); no other run violated a promise.
+
+A fault is eligible if its command path is under 14 ms; the target is 99.99% of those on time. Every eligible fault was, in both versions, but 3,000 faults prove only 99.9% at 95% confidence.
+About 8% of the faults beside a slow standby are not eligible. Latencies are p50 / p99 in ms, of all faults.
+
+| Class | All on time, % | With 0.5.0, % | Worst area, % | From last frame | From first evidence | From inception |
+|---|---|---|---|---|---|---|
+| `storm` | 100 | 100 | 100 | 6.0 / 9.1 | 6.4 / 10.1 | 13.2 / 21.3 |
+| `holder_crash` | 100 | 100 | 100 | 10.0 / 14.1 | 10.7 / 14.1 | 17.0 / 23.2 |
+| `holder_pause` | 100 | 100 | 100 | 10.0 / 14.0 | 10.7 / 14.1 | 17.0 / 23.1 |
+| `holder_isolation` | 100 | 100 | 100 | 10.0 / 14.0 | 10.7 / 14.1 | 17.1 / 23.1 |
+| `holder_crash_slow_standby` | 97.7 | 97.7 | 86 | 10.9 / late | 14.0 / late | 23.2 / late |
+| `holder_pause_slow_standby` | 96.9 | 97.8 | 86 | 10.9 / late | 15.7 / late | 22.2 / late |
+| `holder_isolation_slow_standby` | 97.0 | 97.5 | 86 | 10.9 / late | 16.2 / late | 23.0 / late |
+| `standby_crash` | 100 | 100 | 100 | 6.0 / 9.2 | 6.4 / 10.0 | 13.0 / 19.2 |
+| `masters_cut` | 100 | 100 | 100 | 6.0 / 9.1 | 6.4 / 10.2 | 13.0 / 19.2 |
+| `end_cut` | 100 | 100 | 100 | 7.6 / 13.1 | 8.8 / 17.1 | 16.1 / 26.7 |
+
+See also the limits of a handover.
+
+### Campaigns
+
+`wabp campaign` generates one scenario for each seed, simulates it and checks it. It writes `campaign.json`, and each
+failed run as a scenario file that reproduces it, with the findings as comments. It exits with status 1 if a run
+failed. The result does not depend on the number of threads.
+
+| Option | Meaning |
+|---|---|
+| `--class NAME,...` | See below; default `mixed`. |
+| `--runs`, `--faults`, `--handovers`, `--orders` | Continue until all of these are reached. |
+| `--seed` | The first run's seed. Give machines disjoint ranges to divide a campaign. |
+| `--substations MIN MAX` | Area size, drawn log-uniformly. |
+| `--one-core-percent N` | The share of CTs with one core. Default: 0, 100 and 25 in turn, by the seed. |
+| `--strict`, `--misses` | Fail on an avoidable miss; also write each scenario that has a miss. |
+| `--threads`, `--max-failures` | Default: every core; stop after 100 failed runs. |
+
+A `mixed` run has one to three areas of 7 to 30 substations (one run in 20: up to 120), and a storm of 3 to 8 s with up
+to two faults a second for each substation. A random subset of all scenario actions overlaps it. In half of the areas, up to 12
+substations also drift by up to 5,000 ppm, mostly under a lasting asymmetry of up to 5 ms. Half of the areas get blocks and
+shadow mode, often aimed at a fault amid cuts, failovers, power losses and replaced disks; a fault that they inhibit is not
+eligible. In a quarter of the runs, a line or a substation is also removed and added again. Every failure is then repaired and every order lifted.
+After 2.4 s each area must clear one more fault on time, be fully protected, and have equal logs. Events that
+find no target are skipped and counted.
+
+A `classic` run resembles a hand-written scenario, on one or two areas of 12 to 40 substations (one run in 5: up to 120).
+It has one fault on any kind of line or a bus, with up to two of: a stuck breaker, CT saturation, primary clearing, a reclose
+and an evolving type. Half of the runs add a swing, an overload, a failed instrument, an open end, a related fault or a storm,
+and 60% a node, disk, clock or network failure. Run it with `--strict`.
+
+In both classes, the kills and pauses of an odd seed have `scope = "host"`. `WABP_FAILURE_SCOPE` selects one scope for every seed and class.
+
+`campaign.json` also counts the wrong decisions that no breaker executed, as `unexecuted_wrong_decision_count`. `--misses` writes
+those scenarios too. `refused_as_unexplained_count` is the number of faults that only the reporter of last resort found. Every healthy trip is a violation, so `excused_healthy_trip_count` is 0.
+
+The other classes have paths of 2 to 9 ms, 0.2 ms of jitter and 0.1% loss in bursts of 2. Except in `storm`, each line
+fault, of up to 50 ohm, comes with one failure.
+
+| Class | Failure |
+|---|---|
+| `storm` | None; 20 faults a second. |
+| `holder_crash`, `holder_pause`, `holder_isolation`, `standby_crash` | In half of the cases before or between the decision's commands; otherwise 0 to 22 ms after inception. |
+| `holder_*_slow_standby` | The same, with 6 ms added to every path of the standby. |
+| `grid_change` | A line or a substation is removed and added again in a storm, with blocks and, in some runs, a master's crash. |
+| `zone_move` | A tie line, a substation or a whole area moves to another area and back, with the code of `wabp rollout`, racing orders, kills, lost disks, crashed commands and aborts. It has checks of its own instead of the promise checker: no trip under a confirmed order, no block lost or revived, and every zone armed within 2 s. Repeat a failure with `--seed N --runs 1`. |
+| `two_networks` | The `mixed` scenario of the same seed on two networks, with up to four cuts of either an area. In a third of the runs, a quarter of the nodes have one address. |
+| `network_cut` | On two networks, a link at the faulted line or the whole first network is cut 0 to 25 ms before each fault. |
+| `lasting_paths` | A storm under up to four cuts or delays of 3 to 1,000 ms, mostly one-way, that each last 1.5 to 8 s. |
+| `staggered_steps` | Every clock steps by one offset of 0.1 to 2 s, back in two of three runs, at instants up to 1 s apart. Faults occur throughout, and at the steps and their repeated readings. |
+| `stations` | Overlapping faults on and beside the listed switches of a grid with `station_layouts = "mixed"`: with breakers open for maintenance, isolated lines, stuck breakers, saturation and recloses. Run it with `--one-core-percent 0`. |
+| `station_failures` | The same, each with one failed core, VT or position input, or a late position. In a quarter of the runs a station also loses its DC supply. |
+| `backup_duty` | Overlapping faults with a trip delay of 100 to 256 ms. Main protection fails for a tenth, and clears a fifth of the others around the delay's end. With `mixed` layouts, stuck breakers, single-pole and three-pole recloses, failed trip inputs, zones in shadow mode and master failures. |
+| `dead_station` | Ten times, a station loses its DC supply, and one of its buses or lines has a fault of 0 to 20 ohm. `dead_stations` in `campaign.json` counts the stage's trips. |
+| `silent_station` | The station is only cut off or killed: its relays clear a fault within the delay, a fault behind a far end outlasts it, or the grid swings. Four in ten have a failed core or VT. |
+| `masters_cut`, `end_cut` | The masters are cut from each other, or one of them from one end of the line: up to 300 ms before the fault, or during its decision. |
+
+### Mutation check
+
+`tools/mutation_check.py` copies the tree, applies one mutant of `tools/mutants.toml` at a time, and requires that the
+mixed campaign, or the scenario or test suite that the mutant names, finds a violation. The unmodified copy must pass the same runs. No mutant exists in the product.
+
+| Removed | Violated | First failing seed |
+|---|---|---|
+| The substation's stale-epoch check | P1 | 9 |
+| The required-set check, in both master and substation | P1, P4, P6 | 2 |
+| The deadline check | P4 | 1 |
+| The witness's wait for its last grant to expire | P5 | 1 |
+| The epoch's derivation from the master's clock alone | P5 | 2 |
+| 15 rules against faulty nodes and failed sends, one at a time | | Each has a test suite |
+| The sync before a confirmation | P3 | 1 |
+| Thirteen rules of orders, one at a time | P7 | At most 39, or in the scenario that the mutant names |
+| Two rules of the transfer of orders, one at a time | | Each has a test suite |
+| The end of breaker-failure timers at a backward clock step | P6 | Has a scenario |
+| Nine rules of gaps and refusals, one at a time | P4 | Each has a scenario |
+| Five rules of grid changes, one at a time | P1, P4, P7 | Each has a scenario; three need `--strict` |

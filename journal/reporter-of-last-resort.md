@@ -99,3 +99,28 @@ and heavy, so the fault rule sees them. Its gain shows only in the replay tests 
 
 - A [flashover through an open one-core CT](bugs/flashover-through-an-open-ct.md) has the readings of a fault in the next zone.
 - A fault under 8.5% of the through and shunt current, or one behind a failed single core that changes the voltage across the line by under 3%, is within the [instruments' class errors](bugs/fault-within-class-error.md).
+
+## Details at 4ae4ff9c
+
+From `docs/refusals.md` of that commit.
+
+### The reporter of last resort
+
+Each master also checks every line, transformer and bus section without the fault rule's bounds, directions or pickups: at each tick of a
+disturbed branch, and otherwise every 16 ms. A zone is *unexplained* while its complete, usable records meet one of these conditions for 10 ms:
+
+| Zone | Condition |
+|---|---|
+| Any | With either core that is in use, a phase's differential current exceeds 0.34 pu and 8.5% of the largest current. A core that reads under 95% of the other is left out. For a bus, the substation tests this |
+| Line with over 0.1 pu of shunt current at an end | The same for the part above the shunt bound at the measured voltage, or for the active power over the voltage. The shunt bound adds to the largest current in quadrature |
+| Line with a one-core end beside an unmetered feeder | Between two phases, the ends give midpoint voltages that differ by over 3% plus 20% of the voltage drop (50% on a tapped line). An undisturbed end sends its voltages every 50 ms |
+
+The current thresholds follow `pickup_milli_pu`. A mismatch that a clock error explains does not count, unless two cores disagree.
+
+If no trip or other refusal of the zone follows within the window and the trip delay, the master logs `unexplained_differential`. It does so once, until the zone has
+been under 85% of those thresholds for 40 ms. A fault that grows slowly therefore has one row, and so has a wrong CT ratio.
+
+Such a refusal forbids no later trip. If the zone trips while it is still unexplained, the master logs the refusal again, and the history
+merges it into the row of a trip that begins within 1 s of it.
+
+No row is possible for a line fault behind a failed single core if it changes the voltage across the line by under 3%, which class 3P VTs can too.

@@ -52,3 +52,26 @@ A substation that restarts after its step does not know of it, and no verifier c
 if a datagram is delayed by the size of the step, to within a window.
 
 **Tests:** `StaggeredSteps.*`, `SteppedClocks.RefuseTheFaultsOfTheRepeatedSecondAndTripAllOthers`, `ClockStepTest.*`.
+
+## Details at 4ae4ff9c
+
+From `docs/clocks.md` of that commit.
+
+### Backward steps
+
+Clocks never step at one instant. A substation that steps early measures some ticks after its step that another measured before its own, and
+an offset of whole cycles shows in no voltage. So nothing from before a backward step of over 10 ms is paired with anything after it:
+
+| Where the earlier value is | What happens |
+|---|---|
+| A substation's records, queued frames, staged decisions and breaker-failure timers | They are discarded at its step |
+| Its references and checkpoints | Its next 64 ticks have bad quality, so a fault that is present when it measures again is refused |
+| A master's records | They are discarded at its step, and again where the receive times in its socket's queue fall |
+| A record in transit | After a trusted clock steps back by over 50 ms, the substation tags its records as made after a step. It answers `bad_clock` to a remote record with another tag, until 1 s after its clock has passed the step, and for at most 3 s |
+
+A substation that starts in that time knows of no step, so the other ends of its lines reject its records until then. After a step of under
+1.05 s, a substation repeats no tick: it measures nothing until its clock has caught up. After a larger one, it starts its measurements anew. A master discards what it saw
+in the future once it trusts its clock again, and epochs keep rising.
+
+`wabp campaign --class staggered_steps --runs 2000 --seed 9100001` tripped no healthy zone and lowered no epoch. Of its 25,429 faults, most of them within 2 s of the steps, 63.3% were
+on time, 1.0% late and 35.7% refused; none was unreported.

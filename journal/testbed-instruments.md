@@ -65,3 +65,32 @@ If the CT of a bus's only source opens just before a bolted bus fault, the bus r
 looks faulted. The line was refused, because that CT is unverified, but the bus was healthy by its own records. The same doubt
 now refuses both: a branch's refusal adds one for the bus behind each unverified CT. Making every dead bus with an unverified
 CT a candidate was not tried, because each fault on a radial line would then raise one.
+
+## Details at 4ae4ff9c
+
+From `docs/grid-simulator.md` of that commit.
+
+### Instruments
+
+The simulator sends a substation its new steady state with the tick on which it takes effect. That tick already measures
+one millisecond of it, so the waveforms change 1 ms before a fault's `at_ms`. Changes under 0.02 pu and 1% of current, and
+under 0.002 pu of voltage, are collected for 20 ms. At each step a voltage jumps, and a DC offset with a time constant of
+40 ms keeps a current continuous. All offsets end when a breaker opens.
+
+The substation's source makes each tick's increments, or the samples of `--process-bus`, from these waveforms. Its phasors
+follow each step with a ramp of one cycle, without the ripple and harmonics of a Fourier filter.
+
+| | Current, for each core | Voltage |
+|---|---|---|
+| Fixed error of each phase | Class 5P: up to 1%, and a lead of up to 60 minutes | Up to 0.2% and 6 minutes |
+| Noise of a phasor, standard deviation | 0.002 pu | 0.0001 pu |
+| Noise of each of 4,000 samples a second | 0.006 pu (1.5 A at 230 kV) | 0.0003 pu (40 V) |
+| Increment that wakes an idle substation | 0.05 pu | 0.01 pu |
+
+A core with `ct_saturation` is simulated sample by sample. Its exciting current grows with the 22nd power of its flux, as in
+the IEEE PSRC's model, and is subtracted from every reading. Each core draws a burden that puts its knee at 0.5 to 0.8 of the
+largest current since inception, but not under twice the load plus 1 pu, and a remanence of up to 60% for each phase. Until
+`min_time_to_saturate_ms`, the flux is held under the knee. Other cores are linear.
+
+A measurement has the phase of its tick, whatever the error of the host's clock. Only a scenario's clock events shift its
+timing and phase.

@@ -87,3 +87,21 @@ Eight of the 13 misses in the middle rows are at the stage `authority`, and none
 - **Idle.** Headers take 7.5 Mbit/s, the blocks 6.5, and their headers and tags 4. Compact block headers and refusal notices would save about 1.5; they were not built.
 - **Weak faults.** Probably their change is under the element's threshold, or another fault's clearing masks it; they were not traced. A lower threshold costs datagrams: in the replay, 0.06 instead of 0.09 pu added 280 a second.
 - **Four copies of a command** were not tried.
+
+## Details at 4ae4ff9c
+
+From `docs/wire-format.md` of that commit.
+
+### Frames
+
+An idle substation sends the records of 60 ticks a second. A streaming one sends those of every tick, each terminal at one of three priorities:
+
+| Sent | Terminals | Class |
+|---|---|---|
+| Every tick | A line end: for up to 12 ticks while its incremental distance element sees a fault on or near the line; while the far end's records show a differential; and until a command's deadline. The open end of a line that is closed elsewhere, which the masters name in their heartbeats. A zone within the substation, while its records trip it | `urgent` |
+| Every second tick | A line end whose flags change, or whose bus is unbalanced or has a failed instrument | `routine` |
+| Every `max_frame_hold_ms` (16 ms, which is also the most), at a phase of the substation's own | All | `bulk`, or `routine` with a heartbeat |
+
+The first four frames of a strong fault go twice, the copy as `bulk`. Each datagram is usable alone. A master requests the records of a gap of over 8 ticks again, as it does when a stream is silent for 34 ms. It gets those of the last 60 ticks, as `bulk` and at up to 0.2 Mbit/s.
+
+A record's phasors are rounded at the source, to a unit of at most half of the CT's noise and at most 0.002 pu.

@@ -51,3 +51,24 @@ and a master decides one window a zone until it sees the zone isolated. The test
 fault's current flows, and one decision always. Two masters can still differ if no trip executes, and one of them
 received neither a complete tick before the interruption nor its peer's forwarded evidence. refusal-rule.md describes the
 locks that narrowed this case, and final-refusals.md the rule that replaced them.
+
+## Details at 4ae4ff9c
+
+From `docs/fault-rule.md` of that commit.
+
+### Window identifier
+
+A line's or transformer's window starts at the first change of any terminal's current after the last healthy checkpoint
+that precedes every faulted one. A checkpoint is healthy below 85% of pickup and slope 1. For a fault of twice those, so is the second in a row between 85 and 100%. Past checkpoints do not change during a fault,
+so every tick of the fault gives the same start. That is the inception tick in a quiet grid, and up to 32 ms earlier
+during other disturbances. The healthy checkpoint leaves the records after 96 ms, and the rule then stops tripping. A
+bus window starts with the mismatch.
+
+With a trip delay the records hold more checkpoints, and a fault after three healthy ones in a row has its own window. A short dead time may hold no checkpoint. When a tripped breaker recloses, its terminal therefore marks the cleared fault's
+checkpoints as healthy for this purpose, and as no proof for refusals.
+
+A window closes `window_length` (90 ms) plus the trip delay after its start.
+
+A heavier fault nearby can take the current from a fault for a whole checkpoint. When the current returns, the rule
+gives a second identifier, unless a terminal has been tripped and reports the first. refusals.md says when a master
+may decide it, and when it refuses.

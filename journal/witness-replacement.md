@@ -33,3 +33,19 @@ states only between rounds brought the search to seconds.
 
 Each master exchanges about 13 datagrams a second with each substation. That exchange doubles as the test of whether the
 master can send to the substation, which frames alone do not show, and it carries the epoch's proof.
+
+## Details at 4ae4ff9c
+
+From `docs/authority.md` of that commit.
+
+### Replacing witnesses
+
+Every substation and both masters vote on the witness set with 300 ms leases (`Nomination`, `Appointment`). A master
+bids only for instants at which its set is appointed, either by both masters or by itself and a majority of the area's
+substations. A voter that changes its vote requires majorities of both the old and the new members until its old
+leases have ended. A restarted substation does not vote for 300 ms, and a restarted master relies on its peer alone for
+that time.
+
+The holder replaces a witness that has been silent for 200 ms, or is over 22 ms away in either direction, with the first entry of the area's
+`substations` that is within 21 ms. While it reaches most substations, it reinstates a planned witness that returns. The other master does so too if there is no holder,
+or if it reaches most substations and the holder's commands do not, even through it.

@@ -79,3 +79,30 @@ The breaker of a feeder at a line's own node bounds one zone only, and so ended 
 zone no master runs in the middle of a rollout, gives the same sets. The planner therefore marks such a breaker (`is_junction_feeder`). `BreakerOwners` tests both cases.
 
 The same run gave a false P7: the checker kept one order for each time of issue, but the block of a breaker that two areas trip is two orders.
+
+## Details at 4ae4ff9c
+
+From `docs/fault-rule.md` of that commit.
+
+### Ends with several breakers
+
+A *terminal* is a CT with an orientation, so a middle breaker has two, each compensated for the element in front of it. The node at which a branch
+ends without its own CT is a *junction*. It has no bus sum, and its CTs count as those beside an unmetered feeder. A zone with such an end, a
+disconnector or a third winding trips only with two cores in every CT.
+
+- The restraint is the largest current of any CT, or of any end's sum. Clock errors and taps are bounded for the sums.
+- A bay can pass current through the zone of a faulted line. If each CT with such an outflow is linear, or has stayed within its rating, saturation
+  of the others raises the threshold only by that outflow.
+- A change at a junction without a voltage disturbance counts as the failure of both cores.
+
+A disconnector's position never decides whether a zone is faulted, only which of its breakers trip. An end is *idle* once its currents have summed to zero
+for 20 ms, until they have not for 1 s.
+
+| The disconnector | Result |
+|---|---|
+| Is not idle | It counts as closed |
+| Is idle, and reads open | Only the sides that feed the fault trip: the stub, or the element with its other ends. Each other side must be open, have an open disconnector too, or after 8 ms see under 88% of their change of voltage; otherwise the fault is refused |
+| Is idle, and reads closed | The zone trips once each side with a closed breaker feeds the fault, or has no other source of voltage. Otherwise the position may be wrong, and the fault is refused |
+
+In a breaker-failure stage, the far end of such a branch decides. It trips if current has passed every disconnector, or if the branch is its only source of voltage. It answers
+`isolated` if one reads open, and a second one, its own open breakers or its higher voltage agree. Otherwise it answers `position_unproven`; within one substation, the stage is refused.
