@@ -66,7 +66,7 @@ A storm of 100 faults on 60 substations with paths of 2 to 9 ms (`scenarios/stor
 The gain is the wait for other events, which is gone with its flag. Without the direct path, the master's repeated command comes 6 to 10 ms after the first, and the deadline leaves it a path of only 5 to 9 ms.
 A new deadline for it would close that gap, but fresher frames must not restart the deadline.
 
-On the [fresh transient cases](../docs/internals/transient-test.md#results), the local count (927992c) tripped, withheld and refused as many faults, and gave as many rows for healthy zones. It signalled single faults
+On the [fresh transient cases](transient-test.md#results), the local count (927992c) tripped, withheld and refused as many faults, and gave as many rows for healthy zones. It signalled single faults
 after 13.4 / 20.1 ms (p50 / p99), against 13.7 / 24.0 ms now, with the replay's 5 ms between the ends. So a quiet grid pays 0.3 ms at the median and 4 ms in the tail.
 
 The first interlock had raised the mixed campaign's median from inception from 13.7 to 19.1 ms (`--seed 41000000`, 120 runs). The first 18 of those runs show the same, and its end:

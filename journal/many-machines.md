@@ -209,7 +209,7 @@ every 2 s.
 ## An hour of storms
 
 Two runs replaced that attempt, both with the limit on a grid simulator stall raised from 0.2 to 60 s. The one on a
-single machine gave [the documented figures](../docs/internals/multiple-machines.md#memory-over-an-hour), and 332 MB of log for
+single machine gave [the documented figures](#memory-over-an-hour), and 332 MB of log for
 each master. The other had 72,000 faults in 48 minutes on four machines, with both masters on one of them: the larger
 master went from 34.3 to 34.4 MB, and the largest substation from 7.42 to 7.49 MB.
 

@@ -95,7 +95,7 @@ The ring once doubled the rate, when a storm had a datagram for every frame. The
 
 ## Results
 
-The build was 9d67bffc with the sender that makes only faulted branches urgent, and its rounding, merged before they reached the main branch. [The benchmarks](../docs/internals/benchmarks.md#storms-since-060)
+The build was 9d67bffc with the sender that makes only faulted branches urgent, and its rounding, merged before they reached the main branch. [The benchmarks](benchmark-runs.md#storms-since-060)
 have its figures. The regression is gone, but the master still takes 7 to 16 us longer than in 0.6.0 at the median. Waveforms run only in the simulator:
 80 of 80 on time at F = 1.8, and 79 at F = 3.6.
 

@@ -106,3 +106,22 @@ the default sizes, and now name a scenario too. The second phase of a confirmati
 `wabp campaign --orders 100000 --seed 1000` at 412bd31 took 784 runs for 100,090 orders, of which 72,188 were confirmed.
 They inhibited 5,312 of 139,078 faults, with no violation of any promise. At the same commit,
 `wabp run scenarios/orders/orders_amid_failures.toml` confirmed all 300 orders, with none either, at a load average of 35 on 32 cores.
+
+## Details at 4ae4ff9c
+
+From `docs/operation.md` of that commit.
+
+### Removing an operator
+
+A key gives no new order once both masters run without it. Its confirmed orders stay in force, also at a node with a new or
+an old disk: a node applies an order that it cannot verify if other nodes hold it.
+
+| Node | Required holders |
+|---|---|
+| A master that learns of the order while it recovers | Two substations, or one and either master's log |
+| Any other master | A majority of the substations, and one more node |
+| A substation that recovers | Both masters, or one and another substation, which it asks directly. Both masters, if it lifts a listed operator's order |
+| Any other substation | Both masters, each having seen a substation hold it |
+
+Otherwise the node ignores the order and does not confirm it. While a substation thus keeps a block or shadow mode that the
+masters have lifted, the status lists the zones that it covers as unprotected: with `orders_unknown` for a block.

@@ -48,7 +48,7 @@ An early version let the largest through current since the decision count for ev
 |---|---|
 | The same storm, seeds 6201 to 6203 | 3 of 170 bolted faults over 10 ms (1.8%; the goal is 2%, the aim 0.5%). Of 360 faults, 2 refused and none withheld; 86% of those up to 30 ohm signalled within 15 ms |
 | `failure_sweep --fourier --dc-offset`, with the same element just before that commit: 7,000 `--coincident` cases, and 2,588 with `--single --min-time-to-saturate-ms 0` | No healthy decision. One bus fault among four overlapping faults had no row (`--coincident` case 7121705); that was the sweep's error. The fault was under 5% of the through current until its breakers began to open, and was then refused at 61 ms. The sweep ended it at the first listed opening, 60 ms, instead of the last, 66 ms. One model traced that, and another checked the correction |
-| The [transient test](../docs/internals/transient-test.md#results) | No healthy trip |
+| The [transient test](transient-test.md#results) | No healthy trip |
 
 The failure sweep is a quarter of the 38,400 cases in which an earlier weakening of this bound showed one healthy trip. Run it at that size before trusting the element further.
 

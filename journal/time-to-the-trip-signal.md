@@ -57,7 +57,7 @@ So the time-domain differential is not secure by itself: tighten it before any o
 
 ## On fresh seeds
 
-[The manual](../docs/internals/transient-test.md#results) has the transient cases: 13.4 / 18.6 ms, so both goals are missed. The tuning cases' p99 of 17.0 rested on two faults. Of the 4,336 single faults, 114 take over 17 ms, and at least 110 of those over 7 ms to detect.
+[The transient test](transient-test.md#results) has the transient cases: 13.4 / 18.6 ms, so both goals are missed. The tuning cases' p99 of 17.0 rested on two faults. Of the 4,336 single faults, 114 take over 17 ms, and at least 110 of those over 7 ms to detect.
 Release 0.6.0, which has no interlock, takes 13.2 / 18.6 ms on a quarter of the same cases. So the interlock now costs 0.2 ms at the median and nothing in the tail, and what remains is detection.
 
 A storm of 20 faults a second in 120 substations, spread evenly over paths of 2 to 9 ms. *Short* faults have up to 30 ohm, and two paths that sum to at most 10 ms.

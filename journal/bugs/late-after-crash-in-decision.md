@@ -27,7 +27,7 @@ The simulations have the seeds 1 to 60; the real runs have seed 1, on a loaded m
 
 The two late faults of the first row were not traced. The nine failure classes ran with `WABP_FAILURE_SCOPE=host` and `--one-core-percent 0 --substations 10 24 --runs 5 --seed 8000000`,
 which is only 250 faults each. Every eligible fault was on time. Of all faults beside a slow standby, 247, 245 and 245 were (crash, pause, isolation), against 247, 246 and 247 with 0.5.0.
-With [3,000 faults each](../../docs/internals/simulation.md#failure-classes), 68, 92 and 90 were late there, against 69, 67 and 76. All had a command path of 14 ms or more. The difference is not traced:
+With [3,000 faults each](../random-campaign.md#failure-classes), 68, 92 and 90 were late there, against 69, 67 and 76. All had a command path of 14 ms or more. The difference is not traced:
 the pause class had 90 before the masters exchanged probes, and one scenario with 20 pauses gave both versions the same outcomes.
 
 **Cost.** One more process for each master, which wakes 4,000 times a second beside the holder. After a revocation, the former holder cannot take over for 40 ms.

@@ -10,7 +10,13 @@
 #include "common/core/time.hpp"
 
 // The encoding of the messages that declare `kIsCompact`; see docs/internals/wire-format.md. It is stateless between
-// messages, and loses only a duration's fraction of a microsecond.
+// messages, and loses only a duration's fraction of a microsecond. A varint is unsigned LEB128 in its shortest form,
+// and a signed value is zigzag-coded. These types differ from the plain encoding:
+// - A boolean is a bit of one byte that precedes its structure's other fields, from bit 0 on.
+// - A count, and an integer or identifier of over 1 byte, is a varint.
+// - A duration is a signed varint of whole microseconds.
+// - An epoch is a signed varint: the difference to the message's previous epoch, or to 0.
+// - A time is a varint: 0 for none, or else 1 plus the signed difference in nanoseconds to the previous time or epoch.
 
 namespace wabp {
 

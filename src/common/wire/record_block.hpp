@@ -15,6 +15,14 @@ inline constexpr std::size_t kMaxBlockSize = 255;
 inline constexpr std::size_t kMaxLargeZoneBlockSize = 200;
 
 /// One terminal's records of consecutive ticks. It can be decoded and verified without any other block.
+///
+/// `bytes` has the first record whole, without its default values, and with phases B and C as differences from a
+/// balanced set. Each field at each level of nesting then has a flag and, if it changes:
+/// - a number: a flag for a counter, or else the ticks that change it and an Exp-Golomb code for each;
+/// - an array: one of four predictors, and for each tick a bit width and the residuals in that width;
+/// - an optional or an aggregate: the ticks with a value other than the default, and then the fields of those.
+/// Checkpoints are differences from the previous one, or from the record's currents. If the first byte is 1, one record
+/// follows instead in the encoding of logs, without its terminal.
 struct RecordBlock {
   TerminalId terminal{};
   /// The last tick minus the tick of the message that holds the block.

@@ -10,7 +10,18 @@
 
 namespace wabp {
 
-/// Why a datagram or one of its messages was dropped; see docs/internals/wire-format.md.
+/// Why a datagram or one of its messages was dropped. The first cause that applies counts:
+/// - overload: it has frames and waited for over a window length, at a master that is half a window behind for 250 ms.
+/// - malformed: a wrong size or magic byte; or a truncated message, an unknown type code or a value out of range.
+/// - unknown_version: it has another wire version.
+/// - foreign: it is addressed to another node, or is from a node without a key.
+/// - forged: the MAC matches neither the key nor the alternate key.
+/// - stale: its send and receive times differ by more than 1 s.
+/// - replayed: its sequence number was seen or is 1,024 below the highest, or it precedes the receiver's start.
+/// - second_copy: the same from a peer on two networks, which sends every datagram twice.
+/// - duplicate_sender: it is from the second of two processes that have both run as the sender for 100 ms.
+/// - rate_limited: the sender exceeds 20,000 datagrams a second, after a burst of 2,000.
+/// - unexpected_message: the sender's role does not permit the message.
 BOOST_DEFINE_FIXED_ENUM_CLASS(DropCause, std::uint8_t, malformed, unknown_version, foreign, forged, stale, replayed,
                               rate_limited, unexpected_message, overload, duplicate_sender, second_copy)
 
