@@ -68,3 +68,58 @@ A radial grid of 1,188 substations with lines of 20 m took 33 s for each of its 
 is smaller than the masters' distance of 50 km. No pair of hosts was valid, so the bound that ends the search over pairs never rose, and 97% of the time went into
 testing every pair. A bounding box of the heavier hosts now skips a host that can have no partner. That changes no result. A search takes 0.5 s, and the plan 13 s,
 most of it in the nine attempts' witness selections.
+
+## Quality, speed and predictions of the planner
+
+As the manual stated it at 4ae4ff9c.
+
+Every zone always has exactly one owner. Within the constraints the planner minimizes the worst path delay, which sets
+the worst fault-to-trip time, and then the number of tie lines. It accepts a worst path up to twice as long only where a
+master crash would otherwise bring a zone within 1 ms of the deadline. `--effort` scales the search time.
+
+An area has five witnesses, or the largest odd number that it can. An area of up to 30 substations gets three if five
+would make trips late after a master crash and three do clearly better. Three tolerate one failure at a time instead of
+two, and the report warns of it. An area whose handover is still close to the deadline gets shorter timers.
+
+Without `--areas`, the mean size is the middle of the limits, and areas are added only while a path or a link load is
+over its limit. More areas shorten the paths and cost two masters each.
+
+`wabp plan GRID --output DIR --compare` adds two baselines with the same number of areas, and a proven lower bound of the
+worst path for that number. `metis` is METIS on the graph of lines, with this planner's master siting. `hubs` assigns
+each substation to the nearest of the best-connected substations, and breaks the size limits on all four grids. The
+links of the public grids are derived.
+
+| Grid (substations, areas) | Method | Worst path, ms | Mean path, ms | Worst link load | Tie lines |
+|---|---|---|---|---|---|
+| Velmora (1,400, 16) | planner | 2.51 (bound 2.44) | 1.44 | 29% | 172 |
+| | metis | 4.45 | 1.54 | 23% | 196 |
+| | hubs | 3.88 | 1.52 | 23% | 245 |
+| case1354pegase (1,206, 13) | planner | 2.16 (bound 2.10) | 1.19 | 49% | 188 |
+| | metis | 3.13 | 1.26 | 13% | 125 |
+| | hubs | 3.16 | 1.08 | 9% | 121 |
+| case_ACTIVSg2000 (1,250, 14) | planner | 2.52 (bound 2.51) | 1.33 | 38% | 330 |
+| | metis | 4.42 | 1.24 | 26% | 243 |
+| | hubs | 3.52 | 1.13 | 24% | 242 |
+| scigrid-de (489, 5) | planner | 2.99 (bound 2.90) | 1.74 | 24% | 67 |
+| | metis | 4.33 | 1.71 | 29% | 37 |
+| | hubs | 5.01 | 1.71 | 14% | 49 |
+
+`wabp plan --generate N --output DIR`, including all files, on a 32-core AMD EPYC VM under other load (load average
+about 30):
+
+| Substations | Time | CPU time | Peak memory |
+|---|---|---|---|
+| 1,400 (three seeds) | 1.6 to 2.1 s | 3 s | 56 MB |
+| 14,000 | 35 s | 54 s | 490 MB |
+
+Memory grows by 2 bytes for each ordered pair of substations.
+
+Routes take the least delay. A scenario's `delay_ms` maps each area's route delays linearly onto that range; without
+it, the links' own delays apply.
+
+`bench/planner/compare_predictions.py DIR` compares the predictions with `wabp simulate`. Simulated minus predicted,
+over 20 faults on a generated grid of 120 substations and 10 on scigrid-de:
+
+| Normal | Holder crash | Slow standby | Worst cut |
+|---|---|---|---|
+| +0.02 to +0.03 ms | -0.31 to +0.27 ms | +0.02 to +0.03 ms | +0.02 to +0.04 ms |

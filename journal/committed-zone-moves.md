@@ -79,3 +79,19 @@ A merge of two full-sized areas has not been timed. It needs about one confirmat
 - Between two orders on one setting in different areas, the later time of issue wins, as it does within an area.
 - A copy of the directory that is made after `begin` lacks the blocks that are saved later. It still finds those that a reachable master has.
 - [Copies of a plan that 0.5.0 revised differently](bugs/diverged-log-blocked-a-parallel-circuit.md) give one id to different plant, and that release stored nothing else about either. No later code can tell them apart.
+
+## The steps, and the runs of the procedure
+
+As the manual stated it at 4ae4ff9c.
+
+| Step | Effect | Needs |
+|---|---|---|
+| `begin` | Confirms a `release` of each zone in its former area, which stops tripping it. Saves the blocks and shadow modes of the zones, their breakers and their areas in `DIR/running/rollout.state` | A master and a write quorum of each area that trips those breakers, and the zones' substations |
+| `commit` | Signs and confirms those orders in the new areas, then confirms `adopt`, and removes `DIR/running/`. Runs `begin` first if that was left out | A master with the new files and a write quorum of each new area, and the zones' substations with the new files |
+| `abort` | Signs a `revoke` of what an interrupted `commit` has adopted, and returns the zones and their orders to the former areas. `DIR` still has the revision: begin again, or plan the move back | The same in the former areas, with the files of `DIR/running/nodes`. After an interrupted `commit`, also run it before you restore those files |
+
+They have `former_areas` and no `ownership_id`, and trip nothing until one `wabp rollout commit DIR`. It reads the orders that they inherited from the logs of their
+present and former areas, signs those again and adopts the zones. Of an area that was merged away, it finds the orders that the present area's masters had applied.
+
+`bench/rolling/zone_move_benchmark.py DIR --seconds 260 --seed 11` moves zones among 18 real processes, with faults, racing blocks, kills, lost disks and aborts. In 30 rollouts on a
+loaded host, no fault tripped a breaker under a confirmed block, and every zone was armed within 1.44 s of the start of `commit` or `abort`. In virtual time, `wabp campaign --class zone_move --seed 5000 --runs 300` has 1,080 rollouts in areas of 7 to 10 substations, with no failure and at most 0.83 s.

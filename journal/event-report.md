@@ -44,3 +44,10 @@ A source with A-C-B rotation exchanges phases B and C for the fault rule. The re
 - A substation's resident memory grew by 0.14 to 0.35 MB for the smallest to the largest of 24 (15 terminals), with the text log's thread; one run each. It was 7.8 to 10.6 MB before.
 - The recorder takes 1.4% of a simulated storm's CPU time by `perf`, nearly all of it for sampling.
 - [The outstation's entry](iec104-outstation.md#a-storm-beside-clients) has the storm during which reports are written.
+
+## Speed and size
+
+As the manual stated it at 4ae4ff9c.
+
+`bench/control_room/storm_with_clients.py` runs a storm of 120 substations on an idle 32-core VM, while clients poll, flood and stall and reports are written. Three runs of 600 faults missed none,
+as without them. An interrogation of 9,106 points took 0.11 s, and a report at most 0.38 s. On a log of 100,000 decisions, a report takes 0.24 s. Recordings add 4 to 7 kB for each fault of a storm to a master's log.

@@ -42,3 +42,29 @@ array of decimals has as many; a 30-line scan that skips strings and comments co
 **The generator** was checked with a separate Newton-Raphson power flow on 120 substations (seed 1): 4 iterations from
 a flat start, voltages of 0.96 to 1.04 pu, branch loading of 14% at the median and 76% at most, and three-phase fault
 levels of 2.6 to 17.5 kA. With its derived loads, scigrid-de converged in 3 iterations with at most 98% loading.
+
+## Derived data and generated grids
+
+As the manual stated it at 4ae4ff9c.
+
+| Missing | Derived as |
+|---|---|
+| Substations | Buses that share a transformer, coordinates, or an ACTIVSg name (`NAME 0`, `NAME 1`) |
+| Frequency | 60 Hz; for PyPSA 50 Hz, unless a line type has `f_nom` 60 |
+| Base voltage | That of buses joined by lines, else 138 kV |
+| Line length | 1.15 times the distance, else from the reactance (at most 300 km), else 30 km |
+| Coordinates | A layout that fits the line lengths. Distances between masters are then estimates |
+| Impedance | A typical overhead line of that voltage; 12% for a transformer |
+| Zero sequence | Lines Z0 = 3 Z1 and B0 = 0.6 B1; transformers YNyn0; generators X" = 0.25 pu and Z0 = 0.5 Z" |
+| Generators of an island | A 1,000 MVA infeed at every eighth bus |
+| Loads | 25% of each generator's rating, spread over the nearby buses |
+| Links | Fiber along each line and between islands, and a backup link wherever one cut would isolate a substation |
+
+`wabp plan --generate N --seed S` and a scenario's `substations` make a 60 Hz grid named Velmora. Substations are about
+27 km apart, and denser around cities. All have a 138 kV bus, 20% a 230 kV bus and 5% a 345 kV bus, and 25% a plant. A
+tenth of the substations are radial and a tenth of the corridors have two circuits. Fiber follows the lines, 15% of the
+substations have two fibers in one duct, and microwave links back up the rest. A scenario draws further grids from its
+seed until each area owns a parallel, a radial and (with several areas) a tie line, where the size allows that.
+
+With `--station-layouts mixed`, or a scenario's `station_layouts = "mixed"`, each bus of 230 and 345 kV of the same grid becomes a
+breaker-and-a-half station, a ring bus or a double busbar, with a disconnector on each line.

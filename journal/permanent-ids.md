@@ -54,3 +54,48 @@ In the campaign, a removed tie line first made the checker demand coverage of a 
 The scenario now cuts that path, and the history takes each period's substations from its catalog.
 
 Three of five mutants first survived. They only make faults late, which is no violation without `--strict`, and two needed an aimed fault.
+
+## Rules of a revision, and rollouts under load
+
+As the manual stated it at 4ae4ff9c.
+
+| | In a revision |
+|---|---|
+| Ids of nodes, areas, buses, terminals and zones | Follow the element's name, in any letter case and Unicode form. A removed element's ids go to no other; it gets them back if it returns. A branch with another end, or a bus in another substation, is a new element. When a breaker or feeder joins or leaves the node of a branch, all breakers around that node are new elements |
+| Keys, addresses, constraints, the trip delay, overrides, operators, shadow mode, timers | Stay. `--addresses` needs rows only for new or moved nodes. `--first-port` moves all nodes, unless one has that port |
+| `[equipment]`, `[admin]`, `[substation.measurement]`, `[runtime]` except `key_file` | Stay. Renamed buses, terminals and disconnectors are renamed there too, an input's `scale` is negated if its breaker's positive direction turns, and the order of a GOOSE trip data set is written out before the terminals change. A removed terminal's boolean becomes spare until it returns |
+| Derived positions, links, infeeds, substation names and frequency | Stay. Only a new substation gets new ones |
+| Areas, tie-line owners, master sites, witnesses | Stay, unless constraints are violated that were met. The planner then tries another area for a new substation, other witnesses, other sites, and moving single substations, in that order. It partitions anew only if that alone removes the violations, or with `--repartition` or another `--areas` |
+
+`--rename OLD NEW` declares that a substation, bus, line, transformer or switch has a new name, and keeps its ids, blocks and
+overrides. Buses, branches and switches whose names contain that of one of their substations follow its rename. A branch with other ends cannot be renamed:
+it gets new ids. Elements that share a name, as unnamed parallel circuits do, are numbered by row (`A`, `A-2`). A revision tells such
+branches apart by their ends and data, so sorting the rows changes nothing. Identical circuits keep their order.
+
+`bench/planner/revision_benchmark.py case1354pegase.m DIR` adds a random line, and then a substation with two lines. No id changed and no master moved:
+
+| Connected buses | Substations with new files for the line: median, most | For the substation |
+|---|---|---|
+| With a common neighbor (`--trials 200`) | 2, 9 | 9, 9 |
+| Any two of one voltage (`--trials 100 --distant`) | 8, 8 | 9, 9 |
+
+`build/tests/end_to_end_tests --gtest_filter='RollingChange.*'` follows these procedures on 14 real processes in a storm,
+and requires that wabp clears every fault. `WABP_PREVIOUS_PROGRAM_DIRECTORY` names older programs to upgrade from. They need
+the same wire version, and with another fault rule that test can fail on a rejected command.
+
+`GridChange.*` adds a line and a substation to 27 running processes in the same way. In virtual time, a scenario's
+`[grid_change]` does so under the real deadline and the promise checker. With all 1,232 nodes of
+case1354pegase and 20 faults a second in the changed area, all 180 faults were on time during a line's removal and addition, and all 391
+during and after a substation's addition. Its removal, which reaches every node of two areas, did not end within the scenario's 17 s; 1 of those 369 faults was
+refused when the last 75 nodes were restarted at once.
+
+`bench/rolling/grid_change_benchmark.py case_ACTIVSg200.m DIR --seconds 130 --seed 2` removes a line and a substation from 114 real processes and
+adds them again, with 20 faults a second and the real deadline. The 32-core host had a load average of 30 to 64 from other work.
+
+| Run | On time | Longest host stall |
+|---|---|---|
+| Rollouts, masters restarted without the second's wait | 2,600 of 2,600 | 8.7 ms |
+| Rollouts | 2,599 of 2,600; one was late during the removal, at a needless handover | 16.3 ms |
+| `--control`, without rollouts | 2,600 of 2,600 | 15.4 ms |
+
+A replacement waits for a quiet moment, so in that storm the removal took 80 to 90 s, the line 2 to 5 s and the substation 11 to 16 s.

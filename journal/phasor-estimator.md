@@ -40,3 +40,25 @@ default.
 
 The three recorders' clocks differ by up to 7 s. Offsets of 1.53 and 130.11 ms align both the inception and the pre-fault
 voltage angle.
+
+## Tests with real daemons, records and captures
+
+As the manual stated it at 4ae4ff9c.
+
+`build/tests/equipment_tests` runs real daemons, with deadlines relaxed for slow hosts:
+
+| Input | Result |
+|---|---|
+| Sampled Values of four merging units over a veth pair: a fault behind the far end, then one on the line, both with DC offset | Nothing for the first. For the second, a GOOSE trip from both ends, decoded by tshark. |
+| Records of both ends of a 220 kV cable with a ground fault and a weak infeed (from oscilografia/oscilografia_TW) | Both ends trip. |
+| Records of three stations around one 220 kV ground fault (from zhangsonggui/comtradeOfPython; the faulted line is model-labelled) | The faulted line trips, and the healthy line does not. |
+
+`wabp run SCENARIO --output DIR --process-bus` runs a whole scenario through these adapters. Each substation gets a veth
+pair, on which a simulated switchyard publishes 4,000 samples a second with DC offset and the breaker positions, and opens
+breakers on GOOSE trips. It needs iproute2, and root or user namespaces. The run has its own network namespace, so query it
+with `nsenter --target PID --net wabp status DIR`. With `--hosts` it needs root instead, and the daemons stay in the host's namespace.
+A substation's clock errors are not modelled on this path.
+
+`build/tests/adapters_tests` compares the decoders with tshark on captures of a real merging unit (from
+mgadelha/Sampled_Values) and of real relays (from Ryumaxa/GOOSE_receiver). The records and captures are not in this
+repository; their tests are skipped where they are absent.

@@ -17,7 +17,7 @@ Each earlier remedy added a test for one waveform, and reused the fault rule's b
 ## Design
 
 `DifferentialReporter` tests the current law, and beside an unmetered feeder the voltage law, with no bound of the fault rule but that of the shunt current.
-[docs/refusals.md](../docs/refusals.md#the-reporter-of-last-resort) has the thresholds. Its refusals are never final, so a false one costs a row and no trip.
+[docs/refusals.md](../docs/internals/refusals.md) has the thresholds. Its refusals are never final, so a false one costs a row and no trip.
 It replaces `OpenCtTracker`, `has_closed_onto_fault`, the four tests of active current, and the periodic candidate.
 
 ### Shunt current

@@ -28,3 +28,21 @@ In a second fresh root with little more than make, git and sudo, the package lis
   loop there saw no pause over 10 ms in 4 s. On Debian's kernel, with the default of 950000, it paused for 50.6, 46.1, 50.7 and
   51.3 ms, once a second. `automatic` now sleeps if a priority is set. Dropping the priority instead would expose the master to
   any other load.
+
+## What the units are tested for
+
+As the manual stated it at 4ae4ff9c.
+
+The units run as the user `wabp` and can write to that directory only. They permit real-time scheduling, and the
+decision thread takes the `SCHED_FIFO` priority that `realtime_priority` in `config.toml` names. A substation has
+`CAP_NET_RAW` for Sampled Values and GOOSE; a master has no capability. systemd restarts a daemon 100 ms after it ends,
+unless its configuration is invalid (exit status 2). A missing interface or UDP address, a port in use and a locked
+data directory give status 1. Without its HTTP address, a daemon protects and listens later. A peer whose host name does not resolve is
+unreachable until it does; `--replace` needs every name to resolve. Peers' names are resolved again every 5 s, and keep their last address while that fails.
+A daemon whose own name resolves to a loopback address, such as Debian's 127.0.1.1, exits with status 1 if a peer is on another host.
+In a container whose hard `RLIMIT_RTPRIO` is 0, a daemon warns and runs at normal priority. Each daemon also locks the memory that it has used, and warns if `RLIMIT_MEMLOCK` is not unlimited, as the units make it.
+
+The tests `packaging.install` and `packaging.package` run `wabp demo` from both kinds of installation as an unprivileged
+user. `tests/apps/packaging/systemd_units_test.sh` starts a whole area from the installed units, and checks user, capabilities,
+priority, restart and reload. It changes the machine, so `make test` omits it. It passes in a Debian 12 virtual machine
+(Linux 6.1, systemd 252).

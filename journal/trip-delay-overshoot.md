@@ -50,3 +50,15 @@ and its two closed poles are short circuits across it, solved with the faults. T
 
 Every picked-up terminal of a delayed zone used to send each frame at once. In the storm of `bench/backup/storm.toml` a delay of 100 ms then raised a master's datagrams from 30,000 to 73,000 a second,
 and its traffic from 103 to 243 Mbit/s. Since only the ends of a faulted line and its neighbors do so, the same delay adds 8% and 20%; see docs/backup-duty.md.
+
+## Traffic in a storm, by delay
+
+As the manual stated it at 4ae4ff9c.
+
+`wabp simulate bench/backup/storm.toml`, seed 21: 200 faults in 120 substations. Each master receives:
+
+| Delay | Frames/s, peak | Datagrams/s, mean (peak) | Mbit/s, mean (peak) |
+|---|---|---|---|
+| 0 | 120,000 | 22,600 (26,000) | 69 (81) |
+| 100 ms | 120,000 | 24,400 (28,500) | 83 (98) |
+| 256 ms | 120,000 | 26,600 (31,800) | 101 (123) |

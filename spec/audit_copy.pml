@@ -1,6 +1,6 @@
 /*
- * Completeness of the audit; see docs/refusals.md. Checks that an executed trip test, a confirmed order and an entry
- * that its master has synced are in the merged audit, or the audit shows a gap at their time.
+ * Completeness of the audit; see docs/internals/refusals.md. Checks that an executed trip test, a confirmed order
+ * and an entry that its master has synced are in the merged audit, or the audit shows a gap at their time.
  *
  * A master receives one order at time T. Its peer may be stopped then. Any message may be lost or delayed for ever, any
  * node may crash any number of times, and one disk fails: it is emptied, restored from a backup or drops the entry, or

@@ -1,5 +1,5 @@
 /*
- * The move of one zone from area FORMER to area NEW; see docs/rolling-changes.md. Checks that the zone never trips
+ * The move of one zone from area FORMER to area NEW; see docs/changes.md. Checks that the zone never trips
  * under a confirmed block, and that a finished commit or abort arms it if nobody has blocked it.
  *
  * An order table is a bit set. Of each area's voters, the model has the two that any two write quorums share. One

@@ -1,6 +1,6 @@
 /*
  * The shadow mode of one zone beside that of its area, and the breaker-failure timer that a shadow trip starts; see
- * docs/backup-duty.md. Checks that a zone's confirmed shadow mode lasts until its own reversal, and that a
+ * docs/commissioning.md. Checks that a zone's confirmed shadow mode lasts until its own reversal, and that a
  * breaker-failure stage executes only a whole timeout after a trip signal.
  *
  * An operator gives up to ORDER_BUDGET orders in sequence. A substation learns the latest order on each setting at any

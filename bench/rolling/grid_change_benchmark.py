@@ -52,7 +52,7 @@ def restore_testbed_settings(file: Path, original: dict[str, Any]) -> None:
 
 
 def roll_out_cases(operator: RollingOperator, case_files: list[Path]) -> None:
-    """Follows "Grid changes" of docs/rolling-changes.md for each case."""
+    """Follows "Grid changes" of docs/changes.md for each case."""
     original_configs = read_configs(operator.run_directory)
     started_at = time.monotonic()
     for case_file in case_files:

@@ -24,7 +24,7 @@ event = [{events}
 
 
 class RollingOperator:
-    """Follows docs/rolling-changes.md until `end_time`."""
+    """Follows docs/changes.md until `end_time`."""
 
     def __init__(self, arguments: argparse.Namespace, launcher_pid: int) -> None:
         self.program_directory: Path = arguments.programs

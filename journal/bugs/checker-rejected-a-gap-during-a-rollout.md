@@ -3,7 +3,7 @@
 **Found by** the mixed campaign: seeds 16000598, 16000645 and 16000830 had gaps of about 0.45 s "although a node could cover" them.
 
 **Cause.** In each, a bus picks up while its substation and the masters have different files, so no master may cover that time. The substation does not either:
-a [shared zone picks up too](../../docs/refusals.md#gaps) (16000645), or the rollout restarts it before it has logged its refusals. The checker assumed that masters have every zone.
+a [shared zone picks up too](../../docs/internals/refusals.md) (16000645), or the rollout restarts it before it has logged its refusals. The checker assumed that masters have every zone.
 Why 3fb03bd passes these seeds was not traced.
 
 **Fix.** During a grid change, the checker expects no master to cover a window that the substation refused as `config_mismatch`, from 100 ms before it until its close or a kill within 400 ms.

@@ -8,7 +8,7 @@
 refused without any failure too, and trips with two cores, at 90%, or with 0.5.0.
 
 **Open.** A fault of that end's bus with its CT open gives the same currents. The voltages differ only by the drop along the last few percent of the line, which is within the
-[tolerance](../../docs/one-core.md#a-ct-that-the-bus-sum-does-not-verify) for the VTs and the impedance. Tripping would therefore risk a healthy line after one failed instrument.
+[tolerance](../../docs/internals/one-core.md) for the VTs and the impedance. Tripping would therefore risk a healthy line after one failed instrument.
 The probe is unchanged, so these seeds still fail.
 
 **Test.** Expected to fail: `KnownMisses.OneCoreRefusesAFaultNextToAnEndWithoutInfeed`.

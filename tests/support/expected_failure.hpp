@@ -7,7 +7,7 @@
 
 namespace wabp {
 
-/// Runs `assertions`, which state the right behavior that the README's known issue `issue` still breaks. The test fails
+/// Runs `assertions`, which state the right behavior that `issue` of docs/limits.md still breaks. The test fails
 /// once they all hold. Set-up and its assertions belong outside, so that their failure is not taken for the issue.
 template <class Assertions>
 void expect_known_failure(std::string_view issue, Assertions assertions) {
@@ -21,7 +21,7 @@ void expect_known_failure(std::string_view issue, Assertions assertions) {
       return;
     }
   }
-  ADD_FAILURE() << "the known issue \"" << issue << "\" no longer shows; remove it here and from README.md";
+  ADD_FAILURE() << "the known issue \"" << issue << "\" no longer shows; remove it here and from docs/limits.md";
 }
 
 }  // namespace wabp

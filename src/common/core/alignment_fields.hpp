@@ -10,7 +10,8 @@ namespace wabp {
 inline constexpr int kAngleUnitsPerTurn = 1024;
 
 /// The positive-sequence angle of the voltage at a branch's midpoint or junction, as one end computes it. On a healthy
-/// branch the ends differ only by their clock errors; see docs/clocks.md. Angles are in 1 / kAngleUnitsPerTurn turns.
+/// branch the ends differ only by their clock errors; see docs/internals/clocks.md. Angles are in
+/// 1 / kAngleUnitsPerTurn turns.
 struct VoltageAngle {
   /// From the lowest bit: the angle (10 bits), the tolerance code (5 bits), and whether the grid runs at 60 Hz. All
   /// are 0 if the branch's ends share one clock.

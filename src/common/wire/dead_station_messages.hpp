@@ -2,7 +2,7 @@
 
 #include "common/core/config.hpp"
 
-// The evidence of the dead-station stage; see docs/dead-station.md.
+// The evidence of the dead-station stage; see docs/internals/dead-station.md.
 
 namespace wabp {
 

@@ -7,7 +7,7 @@
 namespace wabp {
 
 /// Logs, for each substation, the intervals in which this master's log reports every fault that the substation saw; see
-/// docs/refusals.md.
+/// docs/internals/refusals.md.
 class CoverageRecorder {
  public:
   CoverageRecorder(const MasterConfig& config, const SubstationLinks& links, LogService& log);

@@ -9,7 +9,7 @@
 namespace wabp {
 
 /// Keeps the orders of a master, its peer and its substations equal. It recovers them for itself and for each
-/// substation that restarts, and tracks the confirmation of new ones. docs/operation.md states the rules.
+/// substation that restarts, and tracks the confirmation of new ones. docs/internals/orders.md states the rules.
 ///
 /// A round is a sequence number: an answer belongs to it if it acknowledges that number or a later one.
 class OrderReplicator final : private MessageSender {

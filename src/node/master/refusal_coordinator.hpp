@@ -8,7 +8,7 @@
 namespace wabp {
 
 /// Orders the refusals of every node with this master's decisions, so that no trip follows a final refusal of its
-/// fault; see docs/refusals.md.
+/// fault; see docs/internals/refusals.md.
 class RefusalCoordinator final : public ConflictBounds {
  public:
   RefusalCoordinator(const MasterConfig& config, const SubstationLinks& links, MessageSender& sender, LogService& log,

@@ -5,7 +5,7 @@
 
 namespace wabp {
 
-/// Tracks when a substation measured, and logs those intervals that no master covers; see docs/refusals.md.
+/// Tracks when a substation measured, and logs those intervals that no master covers; see docs/internals/refusals.md.
 class CoverageReporter {
  public:
   CoverageReporter(StationServices& station, AreaId area) : station_(station), area_(area) {}

@@ -17,7 +17,7 @@ struct CoverageGap {
   std::set<NodeId> substations;
 };
 
-/// Derives the gaps in one area's history from the intervals that its nodes logged; see docs/refusals.md.
+/// Derives the gaps in one area's history from the intervals that its nodes logged; see docs/internals/refusals.md.
 class AreaCoverage {
  public:
   /// Adds the entries of the log of `master`. Its own ones that end at `extended_entry_end`, by default those that end

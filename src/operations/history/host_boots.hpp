@@ -7,7 +7,8 @@
 
 namespace wabp {
 
-/// Derives from the boot clocks of the masters' hosts what the wall clocks did while no master ran; see docs/clocks.md.
+/// Derives from the boot clocks of the masters' hosts what the wall clocks did while no master ran; see
+/// docs/internals/clocks.md.
 class HostBoots {
  public:
   /// `entries` are all of one log. Those without kHostBootId are ignored.

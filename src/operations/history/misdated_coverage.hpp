@@ -11,7 +11,7 @@
 namespace wabp {
 
 /// A forward step of an area's trusted clocks may correct an error that they have had since all nodes were last down.
-/// Each gap before the step may then have ended that much later; see docs/refusals.md.
+/// Each gap before the step may then have ended that much later; see docs/internals/refusals.md.
 class MisdatedCoverage {
  public:
   /// `entries` are all of one log, and `boots` are derived from them.

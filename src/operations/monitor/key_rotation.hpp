@@ -7,7 +7,7 @@
 
 namespace wabp {
 
-/// Nodes with the files of consecutive rounds accept each other's keys; see docs/rolling-changes.md.
+/// Nodes with the files of consecutive rounds accept each other's keys; see docs/changes.md.
 enum class RotationRound : std::uint8_t { add, swap, remove };
 
 /// Stages a new key file for each node of the plan in `directory`, and returns their number. Throws InputError

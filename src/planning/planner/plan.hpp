@@ -98,7 +98,7 @@ struct Plan {
   std::vector<std::vector<BusId>> substation_buses;
   std::vector<std::vector<TerminalId>> substation_terminals;
   /// For each area, the substations and tie substations that joined it after its nodes' files were last all rewritten.
-  /// They have no vote, and only the nodes that need them list them; see docs/rolling-changes.md.
+  /// They have no vote, and only the nodes that need them list them; see docs/changes.md.
   std::vector<std::vector<NodeId>> late_substations;
   IdRegistry registry;
   PermanentIds permanent_ids;

@@ -7,7 +7,7 @@
 #include "platform/config/daemon_config.hpp"
 #include "protocol/orders/order_signature.hpp"
 
-// Configuration and key files; see docs/configuration.md. Every function throws InputError on failure.
+// Configuration and key files; see examples/configuration. Every function throws InputError on failure.
 
 namespace wabp {
 

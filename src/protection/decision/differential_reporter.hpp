@@ -8,7 +8,8 @@
 namespace wabp {
 
 /// The reporter of last resort of one line, transformer or bus section. It refuses each interval of
-/// has_unexplained_differential() once, unless a decision or another refusal reports it; see docs/refusals.md.
+/// has_unexplained_differential() once, unless a decision or another refusal reports it; see
+/// docs/internals/refusals.md.
 class DifferentialReporter {
  public:
   /// Ignores unusable records, those that prove neither a fault nor its absence, and ticks that are not the newest.

@@ -18,7 +18,8 @@ struct SkewEvidence {
 };
 
 /// Bounds the clock error of each merging unit of a bus section against the others, and tells whether the error of one
-/// can have caused the section's mismatch; see docs/clocks.md. A `position` counts the terminals of the bus section.
+/// can have caused the section's mismatch; see docs/internals/clocks.md. A `position` counts the terminals of the bus
+/// section.
 class SkewMonitor {
  public:
   /// No other member function allocates.

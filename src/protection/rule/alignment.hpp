@@ -5,8 +5,8 @@
 #include "common/core/refusal.hpp"
 #include "protection/rule/differential.hpp"
 
-// Whether the clocks of a branch's ends agree, from its own voltages and currents; see docs/clocks.md. The functions
-// are pure, in integer arithmetic, and defined for any values in `records`. No record may be missing.
+// Whether the clocks of a branch's ends agree, from its own voltages and currents; see docs/internals/clocks.md. The
+// functions are pure, in integer arithmetic, and defined for any values in `records`. No record may be missing.
 
 namespace wabp {
 

@@ -9,7 +9,7 @@ namespace wabp {
 bool lacks_required_voltages(const ZoneConfig& zone, ZoneRecords records);
 
 /// Returns whether the complete records of `tick` contradict a healthy `zone` by over `level` times the reporting
-/// threshold. No error bound, direction or restraint of the fault rule applies; see docs/refusals.md.
+/// threshold. No error bound, direction or restraint of the fault rule applies; see docs/internals/refusals.md.
 bool has_unexplained_differential(const ZoneConfig& zone, Tick tick, ZoneRecords records, double level);
 
 }  // namespace wabp

@@ -10,7 +10,7 @@
 
 namespace wabp {
 
-/// What a master knows about the refusals and commands of other processes; see docs/refusals.md.
+/// What a master knows about the refusals and commands of other processes; see docs/internals/refusals.md.
 class ConflictBounds {
  public:
   virtual ~ConflictBounds() = default;

@@ -16,7 +16,7 @@ struct RolloutOptions {
   std::function<void(const RolloutState&)> save_state = [](const RolloutState&) {};
 };
 
-/// One run of `wabp rollout begin`, `commit` or `abort`. docs/rolling-changes.md states the steps, and
+/// One run of `wabp rollout begin`, `commit` or `abort`. docs/changes.md states the steps, and
 /// spec/rollout.pml models them. Each throws UnconfirmedError, and may be interrupted at any point. No other code may
 /// change the saved state meanwhile.
 class RolloutProcedure {

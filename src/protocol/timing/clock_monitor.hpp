@@ -17,8 +17,8 @@ namespace wabp {
 enum class ClockRole : std::uint8_t { substation, master };
 
 /// Decides whether a node's clock can be trusted, from its steps, its synchronization and its peers' datagrams; see
-/// docs/clocks.md. The clock is bad after the start and after each fault, until the peers have had time to contradict
-/// it.
+/// docs/internals/clocks.md. The clock is bad after the start and after each fault, until the peers have had time to
+/// contradict it.
 class ClockMonitor {
  public:
   ClockMonitor(const AreaConfig& area, std::size_t peer_count, const ClockReading& start,

@@ -8,7 +8,7 @@
 namespace wabp {
 
 /// The ticks that one substation may have measured before a backward step of all clocks, and another after it. The tag
-/// of a record of such a tick states that its source had stepped; see docs/clocks.md.
+/// of a record of such a tick states that its source had stepped; see docs/internals/clocks.md.
 class StepOverlap {
  public:
   StepOverlap() = default;

@@ -8,7 +8,7 @@
 
 namespace wabp {
 
-/// Follows docs/rolling-changes.md through a scenario's [grid_change]: it takes the element out of service, rolls out
+/// Follows docs/changes.md through a scenario's [grid_change]: it takes the element out of service, rolls out
 /// its removal and then its addition, and returns it to service.
 class Rollout {
  public:

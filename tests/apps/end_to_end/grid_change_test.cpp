@@ -8,7 +8,7 @@
 namespace wabp {
 namespace {
 
-/// Follows "Grid changes" of docs/rolling-changes.md. The simulated grid lacks the new plant, as it is not energized.
+/// Follows "Grid changes" of docs/changes.md. The simulated grid lacks the new plant, as it is not energized.
 class GridChange : public StormDeploymentTest {
  protected:
   GridChange() : StormDeploymentTest("case = '" + EditableGrid::get_original_path().string() + "'") {}

@@ -89,7 +89,7 @@ class StormDeploymentTest : public OperatorTest {
 
   nlohmann::json query_area() const { return query_run({"status"})["areas"][0]; }
 
-  /// The substations' steps of docs/rolling-changes.md.
+  /// The substations' steps of docs/changes.md.
   void replace_substations() {
     for (const NodeId id : plan.areas[0].substations) {
       replace_substation(id);
@@ -105,7 +105,7 @@ class StormDeploymentTest : public OperatorTest {
     ASSERT_EQ(daemon.poll_exit(), std::nullopt) << read_output();
   }
 
-  /// The masters' steps of docs/rolling-changes.md.
+  /// The masters' steps of docs/changes.md.
   void restart_masters() {
     for (const NodeId id : plan.areas[0].masters) {
       restart_master(id);

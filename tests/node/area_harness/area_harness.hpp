@@ -77,7 +77,7 @@ class AreaHarness {
   void run_for(Duration duration);
   void kill_node(NodeId node);
   void start_node(NodeId node, const std::optional<SubstationSnapshot>& snapshot = std::nullopt);
-  /// Restarts a node with its current configuration and keys, by the steps of docs/rolling-changes.md.
+  /// Restarts a node with its current configuration and keys, by the steps of docs/changes.md.
   void replace_node(NodeId node);
   /// Signs `order` with the current time and gives it to `master`.
   OrderResult submit_order(NodeId master, OperatorOrder order);

@@ -1,4 +1,4 @@
-wabp_add_tests(adapters wabp_adapters wabp_process wabp_process_bus)
+wabp_add_tests(adapters wabp_adapters wabp_config wabp_process wabp_process_bus)
 
 add_library(leap_second MODULE preload/leap_second.cpp)
 add_test(NAME adapters.arrival_time_after_leap_second

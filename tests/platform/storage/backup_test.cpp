@@ -9,11 +9,10 @@ namespace {
 
 class LogBackup : public ThreadedLog {
  protected:
-  /// Runs the shell block number `block_index` of docs/internals/log.md on the primary's log, and returns its exit
-  /// status.
+  /// Runs the shell block number `block_index` of docs/runbook.md on the primary's log, and returns its exit status.
   int run_documented_commands(int block_index) const {
     constexpr std::string_view kBlockStart = "```sh\n";
-    std::string text = root.read_file(WABP_SOURCE_DIRECTORY "/docs/internals/log.md");
+    std::string text = root.read_file(WABP_SOURCE_DIRECTORY "/docs/runbook.md");
     for (int index = 0; index <= block_index; ++index) {
       text = text.substr(text.find(kBlockStart)).substr(kBlockStart.size());
     }

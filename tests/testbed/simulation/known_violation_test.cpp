@@ -6,7 +6,7 @@
 namespace wabp {
 namespace {
 
-/// Runs one seed with two CT cores. It must keep every promise, which the README's known issue `issue` still breaks.
+/// Runs one seed with two CT cores. It must keep every promise, which `issue` of docs/limits.md still breaks.
 void expect_known_violation(std::string_view issue, FailureClass failure_class, std::uint64_t seed) {
   std::vector<std::string> failures;
   run_campaign({.failure_class = failure_class, .one_core_percent = 0, .first_seed = seed},

@@ -6,8 +6,8 @@
 
 namespace wabp {
 
-/// Detects a step of a merging unit's clock; see docs/clocks.md. A step makes the sample counts skip or repeat, as lost
-/// or duplicated frames do, but also changes the delay from a sample's time to its arrival.
+/// Detects a step of a merging unit's clock; see docs/internals/clocks.md. A step makes the sample counts skip or
+/// repeat, as lost or duplicated frames do, but also changes the delay from a sample's time to its arrival.
 class StreamClockMonitor {
  public:
   explicit StreamClockMonitor(int sample_rate) : sample_rate_(sample_rate) {}
