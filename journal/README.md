@@ -124,6 +124,7 @@ Start with [the main job and its target](main-job-and-target.md), [handover](han
 - [planned-link-loads](planned-link-loads.md): Link loads come from encoding typical records, with one share fitted to three storms.
 - [grid-import](grid-import.md): The readers evaluate a subset of MATLAB, fold names by Unicode, and refuse what is ambiguous.
 - [psse-raw-import](psse-raw-import.md): RAW 33 and 35 are read as bus-branch cases, and agree with MATPOWER's copies within 1e-6.
+- [scd-import](scd-import.md): The engineer gives names and polarities, and the SCD file every stream, index and scale. An ambiguous source is refused.
 
 ## Equipment and the control room
 

@@ -39,7 +39,9 @@ by hand. No file written by PSS/E 35 itself was read.
 - With a no-break space after its 0, a section's terminator became a record, and the error came 15 lines later. An unquoted
   field must now be printable ASCII.
 
-## SCD files: not built
+## SCD files: the first design
+
+It was [built later](scd-import.md).
 
 Neither public sample could test a mapping. `model_substation.scd` has 56 pieces of equipment, but no `LNode` and no Sampled Values
 control block. `LaterBindingSMV-LSVS.scd` has 15 such blocks, but one CT, one VT and no breaker. An SCD also does not use the plan's

@@ -18,7 +18,7 @@ fi
 get_run_count() {
   case $1 in
     node) echo 5000 ;;
-    grid_tables | http_request | log_replication) echo 10000 ;;
+    grid_tables | http_request | log_replication | scl) echo 10000 ;;
     *) echo 100000 ;;
   esac
 }

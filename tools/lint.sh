@@ -15,7 +15,7 @@ list_translation_units() {
 
 status=0
 select_files '\.(cpp|hpp)$' | xargs -r clang-format --dry-run --Werror || status=1
-select_files '\.sh$|^\.ci/run$' | xargs -r shellcheck || status=1
+select_files '\.sh$|^\.ci/run$' | xargs -r shellcheck --external-sources || status=1
 select_files '\.py$' | xargs -r /usr/bin/python3 -m flake8 --max-line-length 120 || status=1
 select_files '\.py$' | xargs -r /usr/bin/python3 -m mypy --strict --ignore-missing-imports || status=1
 tools/check_links.py "$@" || status=1

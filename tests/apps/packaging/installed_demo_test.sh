@@ -11,7 +11,7 @@ cd "$root_directory"
 
 if [[ $method == package ]]; then
   cpack --config "$build_directory/CPackConfig.cmake" -B "$root_directory/package"
-  dpkg-deb --field package/wabp_*.deb Depends | grep libsodium
+  dpkg-deb --field package/wabp_*.deb Depends | grep libsodium | grep libpugixml
   dpkg-deb --extract package/wabp_*.deb .
   program_directory=/usr/bin
 else
@@ -26,6 +26,10 @@ for role in master substation; do
   grep --line-regexp "Wants=.*wabp-wait-clock.service" "$unit_file"
   grep --fixed-strings "\"$program_directory/wabp\" wait-clock" usr/lib/systemd/system/wabp-wait-clock.service
 done
+
+if ldd usr/bin/wabp-master usr/bin/wabp-substation | grep libpugixml; then
+  exit 1
+fi
 
 as_user=()
 mkdir output

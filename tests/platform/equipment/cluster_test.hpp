@@ -18,23 +18,30 @@ class ClusterTest : public ProgramTest {
   /// Long enough for the daemons to verify their clocks and for a master to gain authority.
   static constexpr std::chrono::seconds kStartupTime = 3s;
 
-  void start_cluster(const std::vector<double>& susceptances_pu,
-                     const std::function<EquipmentConfig(const SubstationConfig&)>& make_equipment) {
+  using EquipmentFactory = std::function<EquipmentConfig(const SubstationConfig&)>;
+
+  void start_cluster(const std::vector<double>& susceptances_pu, const EquipmentFactory& make_equipment) {
+    write_cluster(susceptances_pu, make_equipment);
+    start_daemons();
+  }
+
+  void write_cluster(const std::vector<double>& susceptances_pu, const EquipmentFactory& make_equipment) {
     plan = make_star_plan(susceptances_pu);
     // Deadlines are tested in virtual time.
     plan.areas[0].timing.command_deadline = plan.areas[0].timing.window_length = 1s;
-    {
-      std::vector<UdpSocket> port_reservations;
-      std::generate_n(std::back_inserter(port_reservations), plan.nodes.size(),
-                      [] { return UdpSocket(SocketAddress{}); });
-      write_deployment(
-          plan, make_key_rings(plan), directory.get_path(),
-          {.get_listen_address =
-               [&](NodeId node) { return to_string(port_reservations[to_underlying(node)].get_local_address()); },
-           .customize_master = [](MasterDaemonConfig& config) { config.runtime.polling = PollingMode::sleep; },
-           .customize_substation =
-               [&](SubstationDaemonConfig& config) { config.equipment = make_equipment(config.substation); }});
-    }
+    std::vector<UdpSocket> port_reservations;
+    std::generate_n(std::back_inserter(port_reservations), plan.nodes.size(),
+                    [] { return UdpSocket(SocketAddress{}); });
+    write_deployment(
+        plan, make_key_rings(plan), directory.get_path(),
+        {.get_listen_address =
+             [&](NodeId node) { return to_string(port_reservations[to_underlying(node)].get_local_address()); },
+         .customize_master = [](MasterDaemonConfig& config) { config.runtime.polling = PollingMode::sleep; },
+         .customize_substation =
+             [&](SubstationDaemonConfig& config) { config.equipment = make_equipment(config.substation); }});
+  }
+
+  void start_daemons() {
     for (const PlanNode& node : plan.nodes) {
       daemons.push_back(start_program({node.is_master ? "wabp-master" : "wabp-substation", "--config",
                                        get_node_config_path(directory.get_path(), node)}));

@@ -1,0 +1,1 @@
+wabp_add_commands(wabp_monitor wabp_scl)

@@ -1,0 +1,1 @@
+wabp_add_tests(scl wabp_scl wabp_config)
