@@ -18,8 +18,7 @@ ExitStatus create_key(const KeygenOptions& options) {
     throw InputError(fmt::format("{}: the file exists", file));
   }
   write_operator_key(file, key);
-  fmt::print(stderr, "Wrote {}. Add this to `operators` in the configuration of each node of the operator's areas:\n",
-             file);
+  fmt::print(stderr, "Wrote {}. Add this name and key to `operators` of the operator's areas in plan.json:\n", file);
   fmt::print("{}\n", format_toml_value(make_operator_config(key)));
   return ExitStatus::success;
 }
