@@ -5,7 +5,8 @@ import re
 from collections import Counter
 from pathlib import Path
 
-from . import authority, coverage, durability, gaps, orders, outcomes, rows, safety, status
+from . import (authority, control_room, coverage, durability, gaps, orders, outcomes, predictions, rollouts, rows,
+               safety, status)
 from .formats import MILLISECOND
 from .history import History, parse_time
 from .mutations import check_mutations, generate_mutations
@@ -24,15 +25,18 @@ CHECKS: dict[str, list[Check]] = {
            gaps.check_frame_outages, gaps.check_downtime_gaps, gaps.check_covered_rows, gaps.check_needless_gaps],
     "P5": [authority.check_issuers, authority.check_witnesses, authority.check_peer_grants, authority.check_exclusion,
            authority.check_rising_epochs],
-    "P6": [safety.check_selectivity],
+    "P6": [safety.check_selectivity, safety.check_trip_delays],
     "P7": [orders.check_inhibited_commands, orders.check_inhibited_trips, orders.check_inhibited_verdicts,
            rows.check_zone_names],
     "orders": [orders.check_order_results, orders.check_scripted_results, orders.check_audit_trail],
     "history": [rows.check_queries, rows.check_rows, rows.check_row_order, rows.check_filters, rows.check_exports,
                 gaps.check_completeness],
     "status": [status.check_holders, status.check_area_states, status.check_unprotected_zones,
-               status.check_active_orders, status.check_last_orders, status.check_alarms, status.check_recovery,
-               status.check_missed_faults],
+               status.check_active_orders, status.check_last_orders, status.check_alarms, status.check_recovery],
+    "predictions": [predictions.check_predictions],
+    "control room": [control_room.check_text_logs, control_room.check_event_reports, control_room.check_lockouts,
+                     control_room.check_trip_pulses, control_room.check_outstation_states],
+    "rollout": [rollouts.check_steps, rollouts.check_moved_trips, rollouts.check_released_zones, rollouts.check_arming],
     "report.json": [outcomes.check_reported_violations, outcomes.check_report],
     "coverage": [coverage.check_options, coverage.check_load_shedding],
 }
@@ -43,14 +47,13 @@ SCRIPTED_ONLY_CHECKS: set[Check] = {
     outcomes.check_report, gaps.check_frame_outages, authority.check_issuers, authority.check_witnesses,
     orders.check_scripted_results, status.check_last_orders, status.check_alarms}
 # These know no other cause of an alarm, a gap or a miss than those of random scenarios: no flood and no instrument.
-RANDOM_ONLY_CHECKS: set[Check] = {status.check_recovery, status.check_missed_faults, gaps.check_needless_gaps}
+RANDOM_ONLY_CHECKS: set[Check] = {status.check_recovery, predictions.check_predictions, gaps.check_needless_gaps}
 
 
 def find_longest_start(history: History) -> int:
     """Returns the longest time from a restart until the process listened, among the nodes with right clocks."""
     durations = [0]
-    for node, name in enumerate(history.node_names):
-        output = (history.run_directory / "nodes" / name / "output.log").read_text(errors="replace")
+    for node, output in enumerate(history.text_logs):
         starts = [parse_time(f"{text}+00:00") for text in re.findall(r"^\[([^]]+)\].* listening on", output, re.M)]
         spans = history.down_spans[node] if not history.clock_events[node] else []
         for (_, restarted_at), (killed_at, _) in zip(spans, [*spans[1:], (history.description.ended_at, NEVER)]):
@@ -68,6 +71,11 @@ def print_summary(history: History, mutation_count: int) -> None:
           f"{len(history.instrument_failures)} instrument failures, {history.watchdog_pause_count} watchdog pauses, "
           f"{sum(order['exit_status'] == 0 for order in history.orders)} of {len(history.orders)} orders confirmed, "
           f"{len(history.answers) + len(history.statuses)} answers, {mutation_count} mutations")
+    print(f"status against the next fault: {predictions.count_predictions(history)}")
+    if history.rollout_steps:
+        print(f"rollout of {len(history.new_areas)} zones:", *(
+            f"{step['arguments'][1]} at {history.format_time(step['started_at'])}: {step['exit_status']}"
+            for step in history.rollout_steps), sep="; ")
     longest_status = max(query["ended_at"] - query["started_at"] for query in history.statuses)
     print(f"host: longest stall {(history.report['testbed']['stall_ms'] or {}).get('max', 0):.0f} ms",
           f"longest start {find_longest_start(history) // MILLISECOND} ms",

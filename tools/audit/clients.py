@@ -12,12 +12,13 @@ from http.client import HTTPConnection, HTTPException
 from pathlib import Path
 from typing import Any
 
-RECORDING_VERSION = 5
+RECORDING_VERSION = 6
 POLL_INTERVAL_S = 0.3
 STATUS_POLL_INTERVAL_S = 0.1
 HTTP_TIMEOUT_S = 1
 MAX_HTTP_ROW_COUNT = 500
 EXPLANATION_COUNT = 40
+EVENT_REPORT_COUNT = 8
 TIME_FILTER_COUNT = 15
 FIELD_FILTER_COUNT = 3
 SHED_COUNT_PATTERN = r'datagrams_dropped_total\{.*cause="overload".*\} (\d+)'
@@ -39,6 +40,7 @@ class Operator:
         self.program = program
         self.run_directory = run_directory
         self.run = run
+        self.start_time_s = time.monotonic()
         self.master_names = sorted(path.name for path in run_directory.glob("nodes/area*"))
         self.queries: list[Request] = []
         self.orders: list[Request] = []
@@ -49,26 +51,33 @@ class Operator:
     def get_config_path(self, master_name: str) -> Path:
         return self.run_directory / "nodes" / master_name / "config.toml"
 
-    def run_command(self, arguments: list[str], source: str | None = None) -> Request:
-        """Appends the run's directory to `arguments`, or the configuration of the master `source`."""
-        path = self.get_config_path(source) if source else self.run_directory
+    def run_command(self, arguments: list[str], source: str | None = None, path: Path | None = None,
+                    timeout_s: float | None = None) -> Request:
+        """Appends `path` to `arguments`: by default the configuration of the master `source`, or the run's directory.
+
+        Kills the command after `timeout_s`.
+        """
+        path = path or (self.get_config_path(source) if source else self.run_directory)
         started_at = time.time_ns()
-        result = subprocess.run([self.program, *arguments, path], capture_output=True, text=True, errors="replace",
-                                check=False)
+        with subprocess.Popen([self.program, *arguments, path], stdout=subprocess.PIPE, stderr=subprocess.PIPE,
+                              text=True, errors="replace") as process:
+            if timeout_s is not None:
+                wait_for_seconds(timeout_s)
+                process.kill()
+            stdout, stderr = process.communicate()
         return {"arguments": arguments, "source": source, "is_http": False, "started_at": started_at,
-                "ended_at": time.time_ns(), "exit_status": result.returncode, "stdout": result.stdout,
-                "stderr": result.stderr}
+                "ended_at": time.time_ns(), "exit_status": process.returncode, "stdout": stdout, "stderr": stderr}
 
     def send_query(self, *arguments: str, source: str | None = None) -> Request:
         query = self.run_command([*arguments, "--json"], source)
         self.queries.append(query)
         return query
 
-    def send_order(self, arguments: list[str], unknown_key_path: Path | None = None) -> None:
+    def send_order(self, arguments: list[str], unknown_key_path: Path | None = None, path: Path | None = None) -> None:
         """A unique reason identifies the order in the answers and the logs."""
         reason = f"request-{time.time_ns()}"
         key_path = unknown_key_path or self.run_directory / "operator.key"
-        self.orders.append(self.run_command([*arguments, "--key", str(key_path), "--reason", reason])
+        self.orders.append(self.run_command([*arguments, "--key", str(key_path), "--reason", reason], path=path)
                            | {"reason": reason, "is_authorized": unknown_key_path is None})
 
     def get_http_response(self, master_name: str, path: str) -> tuple[int, str] | None:
@@ -126,5 +135,7 @@ class Operator:
         filters += [self.query_filter(f"--{key}", row[key])
                     for row in sample_rows(FIELD_FILTER_COUNT) for key in ("zone", "outcome", "area")]
         return {"rows": rows, "csv": self.run_command(["decisions", "--csv"])["stdout"], "filters": filters,
+                "event_reports": [self.run_command(["explain", row["id"], "--csv"])
+                                  for row in sample_rows(EVENT_REPORT_COUNT)],
                 "explanations": [self.run_command(["explain", row["id"], "--json"])
                                  for row in sample_rows(EXPLANATION_COUNT)]}

@@ -43,21 +43,21 @@ def check_replication(history: History) -> Iterator[str]:
                         for entry in image.entries.values()
                         if entry.schema == "CommandEntry" and entry.verdict == EXECUTED}
     for window in sorted(executed_windows.union(*windows.values())):
-        for master in history.get_masters(window.zone):
+        for master in history.get_masters(window):
             if window.start < history.description.ended_at - REPLICATION_TIME and window not in windows[master]:
                 yield f"the final log of {history.node_names[master]} lacks {history.format_window(window)}"
 
 
 def count_lost_copies(history: History, window: Window, end: int) -> int:
-    return sum(history.is_disk_replaced(master, window.start, end) for master in history.get_masters(window.zone))
+    return sum(history.is_disk_replaced(master, window.start, end) for master in history.get_masters(window))
 
 
 def must_list_saved_decision(history: History, answer: Request, window: Window) -> bool:
     """A master that was refilled before its peer's disk was lost still has the decision."""
-    masters = history.get_masters(window.zone)
+    masters = history.get_masters(window)
     lost_count = count_lost_copies(history, window, answer["ended_at"] + RESTART_TIME)
     is_lost = lost_count == 2 and (history.is_random or history.were_both_disks_replaced(masters, window.start))
-    return (history.zones[window.zone].area in history.get_queried_areas(answer) and not is_lost
+    return (history.get_window_area(window) in history.get_queried_areas(answer) and not is_lost
             and (answer["logs_merged"] or not (lost_count or answer["errors"])))
 
 
@@ -80,7 +80,7 @@ def check_saved_answers(history: History) -> KeyedViolations:
     for window, (_, row) in saved_rows.items():
         if (row["outcome"] not in ("refused", "cleared_by_main")
                 and must_list_saved_decision(history, history.final_answer, window)
-                and any(window not in logged_windows[master] for master in history.get_masters(window.zone))):
+                and any(window not in logged_windows[master] for master in history.get_masters(window))):
             yield window, f"the saved decision for {history.format_window(window)} is not in both final logs"
 
 

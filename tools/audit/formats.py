@@ -211,10 +211,11 @@ class Decoder:
         self.read_bytes((VOLTAGES_SIZE if prefix[-1] & HAS_VOLTAGES_BIT else 0) + step_size)
         if prefix[TERMINAL_ID_SIZE] & HAS_CORES_BIT:
             self.read_value("CoreEvidence")
-        if prefix[TERMINAL_ID_SIZE] & HAS_RISING_CURRENT_BIT:
-            self.read_bytes(RISING_CURRENT_SIZE)
+        # With a digest, the bit of the rising current marks a timer that a trip input started.
         if prefix[TERMINAL_ID_SIZE] & HAS_BREAKER_DIGEST_BIT:
             self.read_bytes(BREAKER_DIGEST_SIZE)
+        elif prefix[TERMINAL_ID_SIZE] & HAS_RISING_CURRENT_BIT:
+            self.read_bytes(RISING_CURRENT_SIZE)
         if prefix[TERMINAL_ID_SIZE] & HAS_SAMPLES_BITS == HAS_SAMPLES_BITS:
             self.read_bytes(SAMPLES_SIZE)
         return self.data[start:self.offset]

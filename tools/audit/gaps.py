@@ -102,7 +102,8 @@ def was_observed(history: History, answer: Request, area: int, node: int, start:
         return overlaps((span for senders, receivers, span in history.cuts if {node, master} <= senders | receivers),
                         start - 1000 * MILLISECOND, answer["ended_at"])
 
-    return (is_healthy(node) and not any(history.clock_events[other] for other in history.get_area_nodes(area))
+    return (is_healthy(node) and node in history.area_substations[area]
+            and not any(history.clock_events[other] for other in history.get_area_nodes(area))
             and any(is_healthy(master) and not has_cut(master) for master in history.area_masters[area]
                     if answer["source"] in (None, history.node_names[master])))
 
@@ -129,10 +130,11 @@ def may_omit_row(history: History, answer: Request, gaps: Gaps, zone: Any, span:
     def is_lost(node: int) -> bool:
         return history.is_disk_replaced(node, span[0], answer["ended_at"])
 
-    return (zone.area not in history.get_queried_areas(answer)
-            or any(overlaps(gaps[zone.area, item.substation], span[0] - 50 * MILLISECOND, span[1])
-                   for item in zone.terminals)
-            or all(map(is_lost, history.area_masters[zone.area]))
+    areas = history.get_zone_areas(zone.id)
+    return (not areas.issubset(history.get_queried_areas(answer))
+            or any(overlaps(gaps[area, item.substation], span[0] - 50 * MILLISECOND, span[1])
+                   for area in areas for item in zone.terminals)
+            or any(all(map(is_lost, history.area_masters[area])) for area in areas)
             and any(is_lost(item.substation) for item in zone.terminals))
 
 

@@ -16,6 +16,8 @@ from typing import Any
 from .capture import Capture, pack_address
 from .clients import RECORDING_VERSION, Request
 from .formats import MILLISECOND, Decoder, Window, decode_entries
+from .outstation_client import Point
+from .rollout_client import COPY_MARGIN_MS, DEPLOYMENT_TIMES_MS
 from .timeline import NEVER, RESTART, Timeline
 
 EXECUTED, BLOCKED, PARTLY_BLOCKED, SHADOW, TRIP_OUTPUT_FAILED, INTERRUPTED = 0, 11, 12, 13, 15, 16
@@ -24,10 +26,12 @@ INCOMPLETE_VERDICTS = (TRIP_OUTPUT_FAILED, INTERRUPTED)
 TRIPPING_VERDICTS = (EXECUTED, PARTLY_BLOCKED, *INCOMPLETE_VERDICTS)
 INHIBITED_VERDICTS = (BLOCKED, PARTLY_BLOCKED, SHADOW)
 WABP_ORIGIN = 1
+BREAKER_FAILURE_STAGE, DEAD_STATION_STAGE = 2, 3
 DEADLINE = 15 * MILLISECOND
 FILTER_MEMORY = 21 * MILLISECOND
 CHECKPOINT_INTERVAL = 32 * MILLISECOND
 WINDOW_LENGTH = 90 * MILLISECOND
+BREAKER_FAILURE_TIMEOUT = 120 * MILLISECOND
 # How the launcher reports a process that was replaced.
 CLEAN_EXIT_TEXT = "exited with status 0"
 
@@ -80,16 +84,14 @@ class History(Timeline):
         self.zones = self.description.zones
         self.area_masters = [(area.primary, area.standby) for area in self.description.areas]
         self.master_areas = {master: area for area, masters in enumerate(self.area_masters) for master in masters}
-        # With the far ends of tie lines.
-        self.area_substations = [
-            {item.substation for zone in self.zones if zone.area == area for item in zone.terminals}
-            for area in range(len(self.area_masters))]
         self.faults = [fault for part in parts for fault in part.faults]
         self.trips = [trip for part in parts for trip in part.trips if trip.origin == WABP_ORIGIN]
         self.instrument_failures = [failure for part in parts for failure in part.instrument_failures]
         self.unexpected_exits: list[str] = [message for part in parts for message in part.unexpected_exits]
         self.configs = [tomllib.loads((self.run_directory / "nodes" / name / "config.toml").read_text())
                         for name in self.node_names]
+        self.text_logs = [(self.run_directory / "nodes" / name / "output.log").read_text(errors="replace")
+                          for name in self.node_names]
         self.trip_delays: dict[int, int] = {
             zone["id"]: zone["settings"]["trip_delay_ms"] * MILLISECOND
             for master in self.master_areas for zone in self.configs[master]["master"]["zones"]}
@@ -101,7 +103,9 @@ class History(Timeline):
         recording = json.loads(path.read_text())
         if recording["version"] != RECORDING_VERSION:
             raise ValueError(f"{path} has version {recording['version']}; expected {RECORDING_VERSION}")
-        self.add_reported_events(self.report["events"], tomllib.loads(recording["scenario"])["event"])
+        scenario = tomllib.loads(recording["scenario"])
+        self.add_reported_events(self.report["events"], scenario["event"])
+        self.dead_station_delay: int = scenario.get("protection", {}).get("dead_station_delay_ms", 0) * MILLISECOND
         self.exit_status: int = recording["exit_status"]
         self.is_random: bool = recording["is_random"]
         self.is_clock_elastic: bool = recording["is_clock_elastic"]
@@ -112,6 +116,9 @@ class History(Timeline):
         self.exports: dict[str, Any] = recording["exports"]
         self.orders = [order for order in recording["orders"] if order["is_authorized"]]
         self.unauthorized_orders = [order for order in recording["orders"] if not order["is_authorized"]]
+        self.outstation_points: dict[str, list[Point]] = recording["outstation_points"]
+        self.read_rollout(recording["rollout"] or {"steps": [], "new_areas": [], "areas": [
+            [self.configs[primary]["master"]["area"] for primary, _ in self.area_masters]]})
         queries = recording["queries"]
         self.answers = parse_answers(queries, "decisions")
         self.statuses = parse_answers(queries, "status")
@@ -123,6 +130,24 @@ class History(Timeline):
         self.final_answer = [answer for answer in self.answers if not answer["source"]][-1]
         self.final_rows = self.final_answer["decisions"]
 
+    def read_rollout(self, rollout: dict[str, Any]) -> None:
+        self.rollout_steps: list[Request] = rollout["steps"]
+        # By moved zone.
+        self.new_areas: dict[int, int] = dict(rollout["new_areas"])
+        # By area: its `[master.area]` table in each plan.
+        self.area_configs: list[tuple[dict[str, Any], ...]] = list(zip(*rollout["areas"]))
+        # By area, in every plan: its own substations, and those with the far ends of tie lines.
+        self.area_members = [set.intersection(*(set(config["substations"]) for config in configs))
+                             for configs in self.area_configs]
+        self.area_substations = [
+            set.intersection(*({*config["substations"], *config["tie_substations"]} for config in configs))
+            for configs in self.area_configs]
+        self.rollout_span = (NEVER, NEVER)
+        if steps := self.rollout_steps:
+            first_copy_time = self.from_scenario_ms(DEPLOYMENT_TIMES_MS[0] - COPY_MARGIN_MS)
+            self.rollout_span = (min(steps[0]["started_at"], first_copy_time),
+                                 steps[-1]["ended_at"] if steps[-1]["exit_status"] == 0 else NEVER)
+
     def read_logs(self, archives: list[Any]) -> None:
         self.images = sorted((LogImage(archive.log.node, archive.time, decode_entries(archive.log.entries))
                               for archive in archives), key=lambda image: image.time)
@@ -133,6 +158,9 @@ class History(Timeline):
         self.executions = [entry for entry in self.commands if entry.verdict in TRIPPING_VERDICTS]
         self.decisions = [entry for entry in entries if entry.schema == "DecisionEntry"]
         self.refusals = [entry for entry in entries if entry.schema == "RefusalEntry"]
+        self.epoch_masters = {entry.epoch: self.node_names[entry.master] for entry in self.commands}
+        self.window_areas: dict[Window, int] = {entry.window: self.master_areas[entry.master]
+                                                for entry in self.decisions + self.commands + self.executions}
 
     def read_capture(self, path: Path) -> None:
         addresses = {pack_address(config["runtime"][key]): node for node, config in enumerate(self.configs)
@@ -145,11 +173,33 @@ class History(Timeline):
         self.first_command_times = {message.content.window: message.captured_at
                                     for _, message in reversed(self.capture.transmitted_decisions)}
 
-    def get_masters(self, zone: int) -> tuple[int, int]:
-        return self.area_masters[int(self.zones[zone].area)]
+    def get_zone_areas(self, zone: int) -> set[int]:
+        """Returns the areas of `zone` in every plan."""
+        return {self.zones[zone].area, self.new_areas.get(zone, self.zones[zone].area)}
+
+    def find_owning_area(self, zone: int, start: int, end: int) -> int | None:
+        """Returns None if a rollout was moving `zone` at some instant from `start` to `end`."""
+        if zone not in self.new_areas or end < self.rollout_span[0]:
+            return int(self.zones[zone].area)
+        if start <= self.rollout_span[1]:
+            return None
+        return self.new_areas[zone] if self.rollout_steps[-1]["arguments"][1] == "commit" else self.zones[zone].area
+
+    def is_moving(self, zone: int, start: int, end: int) -> bool:
+        return self.find_owning_area(zone, start, end) is None
+
+    def get_window_area(self, window: Window) -> int:
+        """Returns the area that decided `window`, or else the one that owned its zone before or after the rollout."""
+        area = self.window_areas.get(window, self.find_owning_area(window.zone, window.start, window.start))
+        return int(self.zones[window.zone].area if area is None else area)
+
+    def get_masters(self, window: Window) -> tuple[int, int]:
+        return self.area_masters[self.get_window_area(window)]
 
     def get_area_nodes(self, area: int) -> set[int]:
-        return self.area_substations[area] | set(self.area_masters[area])
+        """Returns its nodes in any plan, with the far ends of tie lines."""
+        return {node for config in self.area_configs[area]
+                for key in ("masters", "substations", "tie_substations") for node in config[key]}
 
     def get_queried_areas(self, query: Request) -> list[int]:
         return [self.master_areas[self.node_ids[query["source"]]]] if query["source"] else list(
@@ -159,8 +209,19 @@ class History(Timeline):
         """A breaker between two elements has two terminals, and the id of the first."""
         return int(self.description.terminal_breakers[terminal]) if self.description.terminal_breakers else terminal
 
+    def find_breaker(self, label: str) -> int:
+        """`label` is `SUBSTATION/TERMINAL`, with the terminal's id or name."""
+        substation, terminal = label.split("/", 1)
+        return self.get_breaker(next(
+            item["id"] for item in self.configs[self.node_ids[substation]]["substation"]["terminals"]
+            if terminal in (str(item["id"]), item["name"])))
+
     def get_failed_breaker(self, zone: int) -> int:
         return self.get_breaker(self.zones[zone].terminals[0].terminal)
+
+    def get_required_terminals(self, window: Window) -> list[Any]:
+        zone = self.zones[window.zone]
+        return list(zone.breakers if window.stage == DEAD_STATION_STAGE else zone.terminals)
 
     def get_local_breakers(self, zone: int, substation: int) -> list[int]:
         return [item.terminal for item in self.zones[zone].breakers if item.substation == substation]

@@ -6,10 +6,11 @@ from itertools import islice
 from types import SimpleNamespace
 from typing import Any, Iterable, Iterator
 
-from . import authority, coverage, durability, gaps, orders, outcomes, rows, safety, status
+from . import (authority, control_room, coverage, durability, gaps, orders, outcomes, predictions, rollouts, rows,
+               safety, status)
 from .formats import MILLISECOND
 from .history import BLOCKED, EXECUTED, INCOMPLETE_VERDICTS, History, parse_window
-from .timeline import KILL, NEVER, RESTART, overlaps
+from .timeline import KILL, NEVER, RESTART
 from .violations import Check
 
 # A check, the fields of a recorded item, a key, and the value that the check must reject.
@@ -40,7 +41,8 @@ def generate_execution_mutations(history: History, entry: Any) -> Iterator[Mutat
         SimpleNamespace(reporter=other.substation, window=other.window, time=other.window.start, reason=0)
         for other in history.executions]
     yield safety.check_selectivity, fields, "tick", 0
-    yield safety.check_selectivity, fields, "breakers", [*entry.breakers, max(entry.breakers) + 1]
+    yield safety.check_selectivity, fields, "breakers", [*entry.breakers, NEVER]
+    yield safety.check_trip_delays, vars(history), "trip_delays", defaultdict(lambda: NEVER)
     yield outcomes.check_deadlines, fields, "time", entry.deadline + 1
     yield outcomes.check_deadline_origins, fields, "deadline", entry.deadline + 10 * MILLISECOND
     if not history.orders:
@@ -100,7 +102,7 @@ def generate_log_mutations(history: History) -> Iterator[Mutation]:
 def generate_row_mutations(history: History) -> Iterator[Mutation]:
     for row in [row for row in history.final_rows if row["outcome"] == "on_time"][:1]:
         for key, value in (("outcome", "late"), ("outcome", "inhibited"), ("latency_ms", 15.1), ("conflict", True),
-                           ("executed_substations", row["executed_substations"][1:])):
+                           ("master", "altered"), ("executed_substations", row["executed_substations"][1:])):
             if value != "inhibited" or sum(row in answer["decisions"] for answer in history.answers) > 1:
                 yield rows.check_rows, row, key, value
         yield rows.check_zone_names, row, "zone", "altered"
@@ -129,7 +131,7 @@ def generate_gap_mutations(history: History) -> Iterator[Mutation]:
     if any(end - start > 150 * MILLISECOND for node in set().union(*history.area_substations)
            if not history.clock_events[node] for start, end in gaps.list_downtimes(history, node)):
         yield gaps.check_downtime_gaps, answer, "gaps", []
-    if any(not all(history.disk_loss_times[master] for master in history.get_masters(entry.window.zone))
+    if any(not all(history.disk_loss_times[master] for master in history.get_masters(entry.window))
            for entry in history.executions):
         yield gaps.check_covered_rows, vars(history), "answers", [answer | {"decisions": [], "gaps": []}]
     start = description.ended_at - 500 * MILLISECOND
@@ -153,7 +155,7 @@ def generate_status_mutations(history: History) -> Iterator[Mutation]:
     statuses = list(status.list_area_statuses(history))
     inhibitions = orders.find_inhibitions(history)
     for query, area in islice(((query, area) for query, area in statuses if area["holder"] and not query["source"]), 1):
-        yield status.check_holders, area, "epoch", area["epoch"] + 1
+        yield status.check_holders, area, "epoch", 0
         yield status.check_holders, query, "exit_status", 1 - query["exit_status"]
         if area["area"] in authority.list_checked_areas(history):
             yield authority.check_rising_epochs, area, "epoch", NEVER
@@ -166,20 +168,19 @@ def generate_status_mutations(history: History) -> Iterator[Mutation]:
         yield status.check_unprotected_zones, area, "unprotected_zones", []
     for _, area in islice(((query, area) for query, area in statuses for inhibition in inhibitions
                            if inhibition.is_confirmed(*status.get_order_list_span(query))
-                           and status.find_covered_zones(history, area["area"], inhibition.setting)
+                           and status.find_covered_zones(history, area["area"], inhibition,
+                                                         *status.get_order_list_span(query))
                            and "orders_unknown" not in status.get_alarms(area)), 1):
         yield status.check_active_orders, area, "active_orders", []
         yield status.check_unprotected_zones, area, "unprotected_zones", []
     for query, area in status.list_recovered_statuses(history)[:1]:
         yield status.check_recovery, vars(history), "statuses", (status.MAX_LINGERING_STATUS_COUNT + 1) * [
             query | {"areas": [area | {"alarms": [{"alarm": "disk_failed", "nodes": ["altered"]}]}]}]
-    for query, area in islice(((query, area) for query, area in status.list_recovered_statuses(history)
-                               if not query["source"] and query["ended_at"] < query["started_at"] + 200 * MILLISECOND
-                               and not overlaps(history.failure_spans, query["ended_at"],
-                                                query["ended_at"] + 100 * MILLISECOND)), 1):
-        yield status.check_missed_faults, history.report, "faults", [{
-            "at_ms": (query["ended_at"] - history.description.started_at) / MILLISECOND + 1, "area": area["area"],
-            "element": "altered", "outcome": "late", "miss_cause": "altered", "refusal_reason": None}]
+    for item in islice((item for item in predictions.list_predictions(history)
+                        if not item.has_change and item.is_tripped() and not item.listed_zone), 1):
+        yield predictions.check_predictions, item.fault, "outcome", "late"
+        yield predictions.check_predictions, item.status["areas"][0], "unprotected_zones", [
+            {"zone_id": zone.id, "reason": "altered"} for zone in history.zones]
 
 
 def generate_order_mutations(history: History) -> Iterator[Mutation]:
@@ -219,6 +220,33 @@ def generate_coverage_mutations(history: History) -> Iterator[Mutation]:
         yield coverage.check_load_shedding, vars(history), "statuses", []
 
 
+def generate_control_room_mutations(history: History) -> Iterator[Mutation]:
+    if any(control_room.list_undisturbed_trips(history, master) for master in history.master_areas):
+        yield control_room.check_text_logs, vars(history), "text_logs", [""] * len(history.text_logs)
+        yield control_room.check_trip_pulses, vars(history), "outstation_points", dict.fromkeys(
+            history.outstation_points, [])
+        if not any(history.clock_events.values()):
+            for check in (control_room.check_text_logs, control_room.check_trip_pulses):
+                yield check, vars(history), "trips", []
+    for query in history.exports["event_reports"][:1]:
+        yield control_room.check_event_reports, query, "stdout", ""
+    if any(not history.down_spans[history.node_ids[item["substation"]]]
+           for _, area in status.list_area_statuses(history) for item in area["locked_out_breakers"]):
+        yield control_room.check_lockouts, vars(history), "trips", []
+    if status.list_recovered_statuses(history):
+        yield control_room.check_outstation_states, vars(history), "claim_times", defaultdict(list)
+
+
+def generate_rollout_mutations(history: History) -> Iterator[Mutation]:
+    for step in history.rollout_steps[-1:]:
+        yield rollouts.check_steps, step, "exit_status", 1
+        released_steps = [step | {"arguments": ["rollout", "begin"], "ended_at": 0, "exit_status": 0}]
+        yield rollouts.check_released_zones, vars(history), "rollout_steps", released_steps
+        if any(entry.window.zone in history.new_areas for entry in history.executions):
+            yield rollouts.check_moved_trips, vars(history), "rollout_steps", released_steps
+        yield rollouts.check_arming, vars(history), "new_areas", {}
+
+
 def generate_mutations(history: History) -> Iterator[Mutation]:
     """Yields the mutations of the items that `history` has."""
     executions = [execution for fault in history.faults if (execution := outcomes.find_last_execution(history, fault))]
@@ -226,7 +254,8 @@ def generate_mutations(history: History) -> Iterator[Mutation]:
         yield from generate_execution_mutations(history, executions[-1])
     for generate in (generate_authority_mutations, generate_log_mutations, generate_row_mutations,
                      generate_gap_mutations, generate_outcome_mutations, generate_status_mutations,
-                     generate_order_mutations, generate_coverage_mutations):
+                     generate_order_mutations, generate_coverage_mutations, generate_control_room_mutations,
+                     generate_rollout_mutations):
         yield from generate(history)
 
 

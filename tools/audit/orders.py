@@ -25,8 +25,13 @@ class Setting(NamedTuple):
     scope: str
     target: int
 
-    def covers_breaker(self, zone: Any, breaker: int) -> bool:
-        return bool(self.target == {"zone": zone.id, "breaker": breaker}.get(self.scope, zone.area))
+    def is_area_wide(self) -> bool:
+        return self.scope in ("area", "shadow")
+
+    def may_cover_breaker(self, history: History, zone: Any, breaker: int) -> bool:
+        if self.is_area_wide():
+            return self.target in history.get_zone_areas(zone.id)
+        return bool(self.target == (zone.id if self.scope == "zone" else breaker))
 
 
 @dataclass
@@ -39,6 +44,18 @@ class Inhibition:
     reversible_from: int
     # The end of the first confirmed reversal that started after the order had ended.
     reversed_at: int
+
+    def covers_breaker(self, history: History, zone: Any, breaker: int) -> bool:
+        """An area's order covers the zones that the area had at its confirmation, also after they have left."""
+        return self.setting.may_cover_breaker(history, zone, breaker) and (
+            not self.setting.is_area_wide() or self.setting.target == history.find_owning_area(
+                zone.id, self.order["started_at"], self.order["ended_at"]))
+
+    def may_inhibit_breaker(self, history: History, zone: Any, breaker: int, start: int, end: int) -> bool:
+        """A rollout copies an area's order to each zone that leaves, and the area's reversal does not lift that."""
+        if self.setting.is_area_wide() and zone.id in history.new_areas:
+            start = min(start, history.rollout_span[0])
+        return self.may_be_in_force(start, end) and self.setting.may_cover_breaker(history, zone, breaker)
 
     def is_confirmed(self, start: int, end: int) -> bool:
         return bool(self.order["exit_status"] == 0 and self.order["ended_at"] < start and end < self.reversible_from)
@@ -100,9 +117,9 @@ def check_inhibited_commands(history: History) -> KeyedViolations:
     inhibitions = find_inhibitions(history)
     for source, message in history.capture.transmitted_decisions:
         window = message.content.window
-        for breaker in list_commanded_breakers(history, message) if source in history.get_masters(window.zone) else []:
+        for breaker in list_commanded_breakers(history, message) if source in history.get_masters(window) else []:
             for inhibition in inhibitions:
-                if (inhibition.setting.covers_breaker(history.zones[window.zone], breaker)
+                if (inhibition.covers_breaker(history, history.zones[window.zone], breaker)
                         and inhibition.binds_master(history, source, message.captured_at)):
                     yield (source, window), (f"{history.node_names[source]} commanded {history.format_window(window)} "
                                              f"despite the {history.format_request(inhibition.order)}")
@@ -131,12 +148,12 @@ def check_inhibited_trips(history: History) -> KeyedViolations:
         label = f"despite the {history.format_request(inhibition.order)}"
         for trip in history.trips:
             if inhibition.is_confirmed(trip.time, trip.time) and all(
-                    inhibition.setting.covers_breaker(zone, trip.breaker) for zone in breaker_zones[trip.breaker]):
+                    inhibition.covers_breaker(history, zone, trip.breaker) for zone in breaker_zones[trip.breaker]):
                 yield trip.time, f"breaker {trip.breaker} tripped at {history.format_time(trip.time)} {label}"
         for entry in history.executions:
             time = history.get_true_time(entry)
             if inhibition.is_confirmed(time, time) and any(
-                    inhibition.setting.covers_breaker(history.zones[entry.window.zone], breaker)
+                    inhibition.covers_breaker(history, history.zones[entry.window.zone], breaker)
                     for breaker in find_tripped_breakers(history, entry)):
                 yield entry.window, f"{history.format_window(entry.window)} was executed {label}"
 
@@ -148,9 +165,9 @@ def check_inhibited_verdicts(history: History) -> KeyedViolations:
     for entry in history.commands:
         time = history.get_true_time(entry)
         # A master may have marked the command at any time since the window's start.
-        if entry.verdict in INHIBITED_VERDICTS and not any(
-                inhibition.may_be_in_force(time - (entry.time - entry.window.start), time)
-                and inhibition.setting.covers_breaker(history.zones[entry.window.zone], breaker)
+        start = time - (entry.time - entry.window.start)
+        if entry.verdict in INHIBITED_VERDICTS and not history.is_moving(entry.window.zone, start, time) and not any(
+                inhibition.may_inhibit_breaker(history, history.zones[entry.window.zone], breaker, start, time)
                 for inhibition in inhibitions
                 for breaker in history.get_local_breakers(entry.window.zone, entry.substation)):
             yield entry.window, f"{history.format_window(entry.window)} was inhibited without an order in force"
@@ -177,13 +194,13 @@ def find_confirmation_errors(history: History, order: Request) -> Iterator[str]:
     command, change, area = order["arguments"][0], parse_setting(order), get_area(order)
     masters = list_accepting_masters(history, order)
     for accepting_area in {history.master_areas[master] for master in masters} if change else ():
-        substations = history.configs[history.area_masters[accepting_area][0]]["master"]["area"]["substations"]
-        if 3 * (copy_count := count_stored_copies(history, order, substations)) <= 2 * len(substations):
-            yield f"only {copy_count} of {len(substations)} substations of area {accepting_area} stored it"
+        if all(3 * count_stored_copies(history, order, config["substations"]) <= 2 * len(config["substations"])
+               for config in history.area_configs[accepting_area]):
+            yield f"no more than two thirds of the substations of area {accepting_area} stored it"
     if command == "handover" and not history.has_claim(sum(history.area_masters[area]) - masters[0],
                                                        order["started_at"], order["ended_at"] + 20 * MILLISECOND):
         yield "the other master claimed no authority"
-    if command == "test-trip" or change and change[0].scope in ("area", "shadow"):
+    if command == "test-trip" or change and change[0].is_area_wide():
         for node in history.area_substations[area]:
             if history.is_stopped(node, order["started_at"] - 30 * MILLISECOND, order["ended_at"]):
                 yield f"{history.node_names[node]} was stopped"
@@ -191,7 +208,10 @@ def find_confirmation_errors(history: History, order: Request) -> Iterator[str]:
 
 def check_order_results(history: History) -> Iterator[str]:
     for order in history.orders:
-        if order["exit_status"] not in (0, 1) or order["ended_at"] - order["started_at"] > MAX_ORDER_DURATION:
+        start, end = order["started_at"], order["ended_at"]
+        # During a rollout, the command sends an order to the running and to the planned areas, one after the other.
+        max_duration = MAX_ORDER_DURATION * (2 if overlaps([history.rollout_span], start, end) else 1)
+        if order["exit_status"] not in (0, 1) or end - start > max_duration:
             yield f"{history.format_request(order)} ended with status {order['exit_status']}: {order['stderr']}"
         if order["exit_status"] == 0:
             for error in find_confirmation_errors(history, order):

@@ -4,26 +4,25 @@ from typing import Any, Iterator
 
 from .formats import MILLISECOND, Window
 from .durability import STARTUP_TIME
-from .history import (CLEAN_EXIT_TEXT, DEADLINE, EXECUTED, FILTER_MEMORY, WINDOW_LENGTH, History, is_in_period,
-                      is_window_of_period, parse_time, parse_window)
+from .history import (BREAKER_FAILURE_TIMEOUT, CLEAN_EXIT_TEXT, DEADLINE, EXECUTED, FILTER_MEMORY, WINDOW_LENGTH,
+                      History, is_in_period, is_window_of_period, parse_time, parse_window)
 from .safety import find_evidence_delivery
 from .timeline import NEVER, PAUSE
 
 TIMESTAMP_TOLERANCE = MILLISECOND // 20
 PICKUP_TIME = 3 * MILLISECOND
-BREAKER_FAILURE_TIMEOUT = 120 * MILLISECOND
 # A running node has logged its report of a fault after this time.
 REPORT_TIME = 1000 * MILLISECOND
 
 
 def were_both_disks_replaced(history: History, window: Window) -> bool:
-    return history.were_both_disks_replaced(history.get_masters(window.zone), window.start)
+    return history.were_both_disks_replaced(history.get_masters(window), window.start)
 
 
 def is_proof_lost(history: History, window: Window) -> bool:
     """Returns whether no master kept the acknowledgements for `window`, and a target lost its disk too."""
     return ((were_both_disks_replaced(history, window)
-             or history.was_only_copy_lost(history.get_masters(window.zone), window.start))
+             or history.was_only_copy_lost(history.get_masters(window), window.start))
             and any(history.is_disk_replaced(item.substation, window.start, NEVER)
                     for item in history.zones[window.zone].breakers))
 
@@ -85,7 +84,7 @@ def may_stay_unconfirmed(history: History, zone: int, period: Any) -> bool:
         return history.is_down(node, period.start - STARTUP_TIME, period.start + REPORT_TIME)
 
     return (any(is_down(item.substation) for item in history.zones[zone].breakers)
-            or all(map(is_down, history.get_masters(zone))))
+            or all(map(is_down, history.get_masters(Window(zone, 1, period.start)))))
 
 
 def check_operator_outcomes(history: History) -> Iterator[str]:
@@ -120,8 +119,12 @@ def check_breaker_failures(history: History) -> Iterator[str]:
 
 
 def check_reported_violations(history: History) -> Iterator[str]:
+    """The product's checker knows only the first plan, so it cannot judge a moved zone or the coverage of its ends."""
+    ignored_texts = [CLEAN_EXIT_TEXT] * bool(history.replacement_count)
+    for zone in (history.zones[zone_id] for zone_id in history.new_areas):
+        ignored_texts += [zone.name, *(f"a gap for {history.node_names[item.substation]}" for item in zone.terminals)]
     for violation in history.report["violations"]:
-        if not (history.replacement_count and CLEAN_EXIT_TEXT in violation["detail"]):
+        if not any(text in violation["detail"] for text in ignored_texts):
             yield f"{violation['promise']}: {violation['detail']}"
 
 
@@ -143,7 +146,7 @@ def check_report(history: History) -> Iterator[str]:
                         "inception_latency_ms": (accepted_at - fault.periods[0].start) / MILLISECOND,
                         "epoch": execution.epoch, "event_index": fault.event_index,
                         "saved": all(execution.window in history.get_logged_windows(master)
-                                     for master in history.get_masters(fault.zone))}
+                                     for master in history.get_masters(execution.window))}
             for key, value in expected.items():
                 if abs(row[key] - value) > TIMESTAMP_TOLERANCE / MILLISECOND:
                     yield f"the fault at {row['at_ms']} ms has {key} {row[key]}; expected {value}"

@@ -8,9 +8,10 @@ import time
 import tomllib
 from contextlib import suppress
 from pathlib import Path
-from typing import Callable
+from typing import Any, Callable
 
 from .clients import Operator, wait_for_seconds
+from .rollout_client import RolloutClient
 
 # No order starts this close to the scenario's end.
 END_MARGIN_S = 0.2
@@ -32,9 +33,10 @@ def find_watchdogs(process_id: int) -> list[int]:
 
 
 class RandomClients:
-    def __init__(self, operator: Operator, duration_ms: float) -> None:
+    def __init__(self, operator: Operator, duration_ms: float, rollout: RolloutClient | None) -> None:
         self.operator = operator
-        self.end_time_s = time.monotonic() + duration_ms / 1000 - END_MARGIN_S
+        self.rollout = rollout
+        self.end_time_s = operator.start_time_s + duration_ms / 1000 - END_MARGIN_S
         self.configs = [tomllib.loads(operator.get_config_path(name).read_text())["master"]
                         for name in operator.master_names]
         self.watchdog_pause_count = 0
@@ -64,11 +66,20 @@ class RandomClients:
             self.operator.send_query("explain", generator.choice(rows[:EXPLAINED_ROW_COUNT])["id"])
         wait_for_seconds(0.3)
 
+    def draw_zone(self, generator: random.Random) -> dict[str, Any]:
+        """Few targets make concurrent orders on one setting likely."""
+        zones: list[dict[str, Any]] = generator.choice(self.configs)["zones"]
+        if self.rollout and generator.random() < 0.7:
+            zones = self.rollout.moved_zones
+        return generator.choice([zone for zone in zones if zone["kind"] in ("line", "bus")][:8] + zones[:6])
+
+    def draw_directory(self, generator: random.Random) -> Path | None:
+        """During a rollout, some orders are given with the deployed files instead of the revised plan."""
+        return self.rollout.directory if self.rollout and generator.random() < 0.8 else None
+
     def draw_setting(self, generator: random.Random) -> tuple[list[str], list[str], bool]:
         """Returns the arguments that set and that lift a setting, and whether it inhibits a whole area."""
-        zones = generator.choice(self.configs)["zones"]
-        # Few targets make concurrent orders on one setting likely.
-        zone = generator.choice([zone for zone in zones if zone["kind"] in ("line", "bus")][:8] + zones[:6])
+        zone = self.draw_zone(generator)
         breaker = generator.choice(zone["breakers"])
         area_target = ["--area", str(zone["area"])]
         targets: list[list[str]] = [["--zone", str(zone["id"])],
@@ -81,10 +92,10 @@ class RandomClients:
 
     def toggle_setting(self, generator: random.Random) -> None:
         set_arguments, lift_arguments, is_area_wide = self.draw_setting(generator)
-        self.operator.send_order(set_arguments)
+        self.operator.send_order(set_arguments, path=self.draw_directory(generator))
         wait_for_seconds(generator.choice([0, 0.3, 1, 3]) * (0.3 if is_area_wide else 1))
         if self.is_running() and (is_area_wide or generator.random() < 0.8):
-            self.operator.send_order(lift_arguments)
+            self.operator.send_order(lift_arguments, path=self.draw_directory(generator))
         wait_for_seconds(generator.uniform(0, 1))
 
     def send_action(self, generator: random.Random) -> None:

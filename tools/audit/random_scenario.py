@@ -5,6 +5,8 @@ import random
 from operator import itemgetter
 from typing import Any
 
+from .rollout_client import DEPLOYMENT_DURATION_MS, DEPLOYMENT_TIMES_MS
+
 MIXED_FAILURES: list[str] = ["kill", "kill", "decision", "disk", "cut", "cut", "impair", "clock", "pause"]
 # The kinds of failure from which each profile draws.
 PROFILES: dict[str, list[str]] = {
@@ -22,12 +24,18 @@ PROFILES: dict[str, list[str]] = {
     "delays": MIXED_FAILURES,
     "networks": [*MIXED_FAILURES, *["cut_network"] * 4],
     "watchdog": [],
+    "backup": [*MIXED_FAILURES, *["dc_loss", "trip_input"] * 3],
+    "combined": [*MIXED_FAILURES, "cut_network", "cut_network"],
+    "rollouts": ["kill", "kill", "kill", "decision", "disk", "cut", "pause", "cut_network"],
 }
 MASTER_TARGETS = ["holder", "holder", "standby", "masters"]
 MASTER_NAMES = ["area0-primary", "area0-standby"]
 # Every failure has ended this long before the scenario's end.
 RECOVERY_TIME_MS = 4200
 TRIP_DELAY_MS = 60
+DEAD_STATION_DELAY_MS = 250
+# These have two networks, mixed stations, and failures of both processes and hosts.
+COMBINED_PROFILES = ("combined", "rollouts")
 
 
 def format_table(header: str, values: dict[str, Any]) -> list[str]:
@@ -45,6 +53,8 @@ class ScenarioGenerator:
         self.duration_ms = 20_000 if profile == "watchdog" else self.generator.randint(14_000, 22_000)
         if profile == "watchdog":
             self.area_count, self.area_size = 1, self.choose([5, 6, 8, 10, 12])
+        elif profile == "rollouts":
+            self.duration_ms, self.area_count, self.area_size = 25_000, 2, max(7, substation_count // 2)
         elif profile == "small":
             self.area_count, self.area_size = self.choose([1, 1, 1, 2, 2]), self.choose([3, 4, 5, 6, 8])
         else:
@@ -64,11 +74,14 @@ class ScenarioGenerator:
         for start_ms in range(200, self.duration_ms - 5000, 2000):
             if self.draw_flag(0.8):
                 self.add_event(start_ms, "storm", count=self.generator.randint(2, max(3, self.area_size * 2 // 3)),
-                               duration_ms=self.choose([500, 1000, 2000]))
+                               duration_ms=self.choose([500, 1000, 2000]),
+                               **({"local_clear_ms": TRIP_DELAY_MS - 20, "local_failure_percent": 50}
+                                  if self.profile == "backup" else {}))
         for _ in range(self.generator.randint(3, 8)):
             variants: list[dict[str, Any]] = [
                 {"stuck_breaker": True}, {"reclose_after_ms": self.choose([20, 50, 100, 300]), "permanent": True},
-                {"local_clear_ms": TRIP_DELAY_MS // 2} if self.profile == "delays" else {}]
+                {"local_clear_ms": TRIP_DELAY_MS // 2} if self.profile in ("delays", "backup") else {}]
+            variants[0] |= variants[2]
             self.add_event(self.generator.uniform(100, self.duration_ms - 3500), "fault",
                            element=self.choose(["line", "line", "bus"] + ["tie_line"] * 3 * (self.area_count > 1)),
                            **self.generator.choices(variants, weights=[20, 25, 55])[0])
@@ -135,6 +148,15 @@ class ScenarioGenerator:
         elif kind == "cut_network":
             # Only one network fails in a run, so that these events isolate no node.
             self.add_event(at_ms, kind, network=self.seed // 2 % 2, duration_ms=length_ms)
+        elif kind == "dc_loss":
+            name = f"fault{len(self.events)}"
+            self.add_event(at_ms, kind, target=f"terminal:{name}", duration_ms=length_ms)
+            self.add_event(at_ms + self.generator.uniform(0, min(length_ms, 800)), "fault", name=name)
+        elif kind == "trip_input":
+            name = f"fault{len(self.events)}"
+            self.add_event(at_ms, "instrument_failure", kind=self.choose(["trip_input_stuck", "trip_input_lost"]),
+                           target=f"terminal:{name}", duration_ms=length_ms)
+            self.add_event(at_ms + self.generator.uniform(-30, 30), "fault", name=name)
         elif kind == "partition":
             self.add_partition(at_ms, length_ms)
         elif kind == "clock":
@@ -196,14 +218,28 @@ class ScenarioGenerator:
             self.add_holder_failure(at_ms)
             at_ms += self.generator.uniform(300, 1300)
 
+    def add_rollout_events(self) -> None:
+        """Restarts each node once in each deployment, in a random order, and faults the tie lines throughout."""
+        names = [f"s{index:04d}" for index in range(self.area, 2 * self.area_size, 2)]
+        for start_ms in DEPLOYMENT_TIMES_MS:
+            for name in names:
+                self.add_event(start_ms + self.generator.uniform(0, DEPLOYMENT_DURATION_MS), "restart", target=name)
+            for index, role in enumerate(self.generator.sample(["primary", "standby"], 2)):
+                self.add_event(start_ms + DEPLOYMENT_DURATION_MS / 2 * (index + self.generator.uniform(0, 0.5)),
+                               "restart", target=f"area{self.area}-{role}")
+        for at_ms in range(300 + 250 * self.area, self.duration_ms - 1000, 500):
+            self.add_event(at_ms, "fault", element="tie_line")
+
     def add_area_events(self, area: int) -> None:
         self.area = area
         if self.profile == "watchdog":
             self.add_watchdog_events()
         else:
             self.add_faults()
-            for _ in range(self.generator.randint(*(2, 6) if self.profile == "partitions" else (3, 10))):
+            for _ in range(self.generator.randint(*(2, 6) if self.profile in ("partitions", "rollouts") else (3, 10))):
                 self.add_failure(self.choose(PROFILES[self.profile]))
+        if self.profile == "rollouts":
+            self.add_rollout_events()
         self.add_event(self.duration_ms - RECOVERY_TIME_MS, "restore_nodes")
         self.add_event(self.duration_ms - 200, "restore_nodes")
 
@@ -218,12 +254,14 @@ class ScenarioGenerator:
         if is_watchdog:
             # This table keeps the default timers on a host with few cores.
             tables["authority"] = {"bid_interval_ms": 0.5}
-        if self.profile == "stations":
+        if self.profile in ("stations", *COMBINED_PROFILES):
             tables["grid"]["station_layouts"] = "mixed"
-        if self.profile == "networks":
+        if self.profile in ("networks", *COMBINED_PROFILES):
             tables["network"]["network_count"] = 2
         if self.profile == "delays":
             tables["protection"] = {"trip_delay_ms": TRIP_DELAY_MS}
+        if self.profile == "backup":
+            tables["protection"] = {"trip_delay_ms": TRIP_DELAY_MS, "dead_station_delay_ms": DEAD_STATION_DELAY_MS}
         return tables
 
 
@@ -233,13 +271,15 @@ def generate_scenario(seed: int, profile: str, substation_count: int) -> str:
     for area in range(generator.area_count):
         generator.add_area_events(area)
     lines = ["# random_queries", "# option --no-busy-polling", "# option --no-dedicated-cores"]
-    lines += ["# random_orders"] * generator.draw_flag(0.8)
+    lines += ["# random_orders"] * (generator.draw_flag(0.8) or profile == "rollouts")
+    lines += ["# rollout"] * (profile == "rollouts")
     lines += ["# pause_watchdogs"] * (profile == "watchdog" and seed % 4 < 2)
     lines += [f"seed = {seed}", f"duration_ms = {generator.duration_ms}"]
     for name, table in generator.make_tables().items():
         lines += format_table(f"[{name}]", table)
     for event in sorted(generator.events, key=itemgetter("at_ms")):
         if event["action"] in ("kill", "restart", "pause"):
-            event.setdefault("scope", "host" if seed % 2 else "process")
+            has_host_scope = generator.draw_flag(0.5) if profile in COMBINED_PROFILES else seed % 2
+            event.setdefault("scope", "host" if has_host_scope else "process")
         lines += format_table("[[event]]", event)
     return "\n".join(lines) + "\n"

@@ -9,6 +9,7 @@ A comment `# NAME ARGUMENT` in the scenario is a directive:
     expect_load_shedding                polls the masters' counts of shed datagrams
     random_queries                      adds random queries; only the datagrams of AUTHORITY_FILTER are captured
     random_orders, pause_watchdogs      with random_queries: adds random orders, and pauses of watchdogs
+    rollout                             with random_queries: moves zones to another area
 """
 
 import ctypes
@@ -27,7 +28,9 @@ from typing import Any, Iterator
 
 from .clients import RECORDING_VERSION, Operator, wait_for_seconds
 from .formats import AUTHORITY_FILTER
+from .outstation_client import FIRST_OUTSTATION_PORT, record_points
 from .random_clients import RandomClients
+from .rollout_client import RolloutClient
 
 NAMESPACE_POLL_INTERVAL_S = 0.001
 REPLACEMENT_INTERVAL_S = 0.5
@@ -67,10 +70,14 @@ def replace_substations(program: str, run_directory: Path, run: "subprocess.Pope
 def run_clients(operator: Operator, scenario: str) -> dict[str, Any]:
     """Returns, after the end of the run, the clients' results other than their requests."""
     settings = tomllib.loads(scenario)
-    random_clients = RandomClients(operator, settings["duration_ms"])
     with ThreadPoolExecutor(MAX_CLIENT_COUNT) as pool:
+        points = {name: pool.submit(record_points, operator, index) for index, name in enumerate(operator.master_names)}
         tasks = [pool.submit(operator.poll_query, "decisions", source) for source in (None, *operator.master_names)]
         tasks += [pool.submit(operator.poll_query, "status"), pool.submit(send_scripted_orders, operator, scenario)]
+        has_rollout = bool(find_directives(scenario, "rollout"))
+        rollout_client = RolloutClient(operator, settings["seed"], settings["duration_ms"]) if has_rollout else None
+        rollout = pool.submit(rollout_client.run_rollout) if rollout_client else None
+        random_clients = RandomClients(operator, settings["duration_ms"], rollout_client)
         if find_directives(scenario, "random_queries"):
             random_tasks = random_clients.list_tasks(bool(find_directives(scenario, "random_orders")),
                                                      bool(find_directives(scenario, "pause_watchdogs")))
@@ -84,6 +91,8 @@ def run_clients(operator: Operator, scenario: str) -> dict[str, Any]:
         task.result()
     return {"replacement_count": sum(task.result() for task in replacements),
             "shed_counts": {name: task.result() for name, task in shed_counts.items()},
+            "outstation_points": {name: task.result() for name, task in points.items()},
+            "rollout": rollout.result() if rollout else None,
             "watchdog_pause_count": random_clients.watchdog_pause_count}
 
 
@@ -152,7 +161,7 @@ def record_run(program: str, scenario_path: Path, output_directory: Path) -> Non
         raise RuntimeError(f"{scenario_path} needs the times of deliveries, which the elastic clock does not give")
     output_directory.mkdir(parents=True)
     run_directory = output_directory / "run"
-    options = find_directives(scenario, "option")
+    options = [*find_directives(scenario, "option"), f"--outstation-port={FIRST_OUTSTATION_PORT}"]
     with subprocess.Popen([program, "run", str(scenario_path), "--output", str(run_directory), *options],
                           stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as run:
         try:

@@ -8,7 +8,8 @@ from typing import Any, Iterator
 
 from .clients import Request
 from .formats import MILLISECOND, Window
-from .history import CHECKPOINT_INTERVAL, DEADLINE, EXECUTED, FILTER_MEMORY, WINDOW_LENGTH, History, parse_window
+from .history import (CHECKPOINT_INTERVAL, DEAD_STATION_STAGE, DEADLINE, EXECUTED, FILTER_MEMORY, WINDOW_LENGTH,
+                      History, parse_window)
 from .outcomes import is_proof_lost
 from .safety import is_final_refusal
 from .timeline import NEVER
@@ -29,7 +30,7 @@ def check_queries(history: History) -> Iterator[str]:
 def list_distinct_rows(history: History) -> list[tuple[Request, Row]]:
     """Returns each version of each row, with the first answer that had it."""
     select_members = itemgetter("id", "outcome", "reason", "conflict", "latency_ms", "executed_substations",
-                                "missing_substations")
+                                "missing_substations", "master")
     rows = [(answer, row) for answer in history.answers for row in answer["decisions"]]
     distinct_rows: dict[str, tuple[Request, Row]] = {}
     for answer, row in rows + [(explanation, explanation) for explanation in history.explanations]:
@@ -61,6 +62,8 @@ def find_row_errors(history: History, row: Row, executions: dict[Window, set[str
     targets = {history.node_names[item.substation] for item in history.zones[window.zone].breakers}
     if row["conflict"]:
         yield "has a conflict"
+    if row["master"] and history.epoch_masters.get(row["epoch"], row["master"]) != row["master"]:
+        yield f"names {row['master']}, but its epoch is that of {history.epoch_masters[row['epoch']]}"
     for name in row["executed_substations"]:
         # A random run loses logs, and its capture has no acknowledgements.
         if (name not in targets or not has_trip_signal(history, history.node_ids[name], window)
@@ -122,11 +125,19 @@ def matches_filter(row: Row, option: str, value: Any) -> bool:
     return bool(row[option.removeprefix("--")] == value)
 
 
+def is_filter_defined(history: History, row: Row, option: str) -> bool:
+    """`--zone` also finds a dead-station row, and `--area` reads one area's reports of a zone that two areas run."""
+    window = parse_window(row)
+    return not (option == "--zone" and window.stage == DEAD_STATION_STAGE
+                or option == "--area" and history.is_moving(window.zone, window.start, window.start))
+
+
 def check_filters(history: History) -> Iterator[str]:
     """A filter selects whole rows, and changes none."""
     for query in history.exports["filters"]:
-        expected = [row for row in history.exports["rows"] if matches_filter(row, query["option"], query["value"])]
-        actual = json.loads(query["stdout"])["decisions"]
+        expected, actual = ([row for row in rows if is_filter_defined(history, row, query["option"])] for rows in (
+            [row for row in history.exports["rows"] if matches_filter(row, query["option"], query["value"])],
+            json.loads(query["stdout"])["decisions"]))
         if actual != expected:
             differences = [row["id"] for row in actual + expected if (row in actual) != (row in expected)]
             yield f"the filter {query['option']} {query['value']} differs in the rows {differences[:3]}"

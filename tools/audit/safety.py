@@ -5,7 +5,8 @@ from operator import itemgetter
 from typing import Any, Iterator
 
 from .formats import MILLISECOND, Window
-from .history import TRIPPING_VERDICTS, History, is_in_period, is_window_of_period, parse_window
+from .history import (BREAKER_FAILURE_STAGE, BREAKER_FAILURE_TIMEOUT, DEAD_STATION_STAGE, TRIPPING_VERDICTS, History,
+                      is_in_period, is_window_of_period, parse_window)
 from .timeline import NEVER
 
 TRIP_TRANSFER_TIME = 100 * MILLISECOND
@@ -18,12 +19,12 @@ def find_evidence_delivery(history: History, execution: Any, masters: tuple[int,
     deliveries = history.capture.record_deliveries
     return max(min(deliveries.get((required.substation, master, execution.tick, records.get(required.terminal, b"")),
                                   NEVER) for master in masters)
-               for required in history.zones[execution.window.zone].terminals)
+               for required in history.get_required_terminals(execution.window))
 
 
 def check_evidence(history: History) -> Iterator[str]:
     for execution in history.executions:
-        delivered_at = find_evidence_delivery(history, execution, history.get_masters(execution.window.zone))
+        delivered_at = find_evidence_delivery(history, execution, history.get_masters(execution.window))
         if delivered_at > history.get_true_time(execution):
             yield f"{history.format_window(execution.window)} was executed on a record that no master had received"
 
@@ -38,7 +39,7 @@ def check_frames(history: History) -> Iterator[str]:
 
 def check_logged_executions(history: History) -> Iterator[str]:
     for entry in history.executions:
-        if entry.epoch < entry.current_epoch or len(entry.records) != len(history.zones[entry.window.zone].terminals):
+        if entry.epoch < entry.current_epoch or len(entry.records) != len(history.get_required_terminals(entry.window)):
             yield (f"{history.format_window(entry.window)} was executed on {len(entry.records)} records, under the "
                    f"epoch {entry.epoch} after {entry.current_epoch}")
 
@@ -47,7 +48,7 @@ def check_epochs(history: History) -> Iterator[str]:
     commands = history.capture.delivered["Command"] + history.capture.delivered["StagedDecision"]
     for execution in history.executions:
         time = history.get_true_time(execution)
-        masters = history.get_masters(execution.window.zone)
+        masters = history.get_masters(execution.window)
         epochs = [epoch for (sender, master, epoch), sent_at in history.capture.epoch_reports.items()
                   if sender == execution.substation and master in masters and sent_at < time]
         if execution.epoch != max([execution.current_epoch, *epochs]):
@@ -117,20 +118,54 @@ def check_refusals(history: History) -> Iterator[str]:
                 yield f"{history.format_window(entry.window)} was executed after its refusal"
 
 
-def is_healthy(history: History, execution: Any) -> bool:
-    zone = execution.window.zone
-    faults = [fault for fault in history.faults if (
-        fault.zone == zone if execution.window.stage == 1 else fault.stuck_breaker == history.get_failed_breaker(zone))]
-    measured_at = execution.tick - history.get_clock_offset(execution.substation, history.get_true_time(execution))
-    return not any(is_in_period(period, measured_at) for fault in faults for period in fault.periods)
+def is_cause_of_window(history: History, fault: Any, window: Window) -> bool:
+    if window.stage == DEAD_STATION_STAGE:
+        station = history.node_ids[history.zones[window.zone].name.removeprefix("dead station ")]
+        return any(item.substation == station for item in history.zones[fault.zone].terminals)
+    if window.stage == BREAKER_FAILURE_STAGE:
+        return bool(fault.stuck_breaker == history.get_failed_breaker(window.zone))
+    return bool(fault.zone == window.zone)
+
+
+def find_inception(history: History, execution: Any) -> int:
+    """Returns since when the plant had been faulted at the tick of the evidence, or NEVER if it was healthy."""
+    periods = [period for fault in history.faults if is_cause_of_window(history, fault, execution.window)
+               for period in fault.periods]
+    inception = NEVER
+    time = execution.tick - history.get_clock_offset(execution.substation, history.get_true_time(execution))
+    while (start := min((period.start for period in periods if is_in_period(period, time)), default=NEVER)) < inception:
+        inception = time = start
+    return inception
+
+
+def check_trip_delays(history: History) -> Iterator[str]:
+    """No stage trips before its fault has lasted for the stage's delay."""
+    for execution in history.executions:
+        window = execution.window
+        delay = {BREAKER_FAILURE_STAGE: BREAKER_FAILURE_TIMEOUT, DEAD_STATION_STAGE: history.dead_station_delay}.get(
+            window.stage, history.trip_delays[window.zone])
+        if (inception := find_inception(history, execution)) != NEVER and (
+                duration := history.get_true_time(execution) - inception) < delay:
+            yield f"{history.format_window(window)} was executed {duration / MILLISECOND:.3f} ms after the inception"
+
+
+def is_breaker_set_right(history: History, execution: Any) -> bool:
+    """At a double busbar the disconnectors select the breakers, so only a lower and an upper bound are known."""
+    window, zone = execution.window, history.zones[execution.window.zone]
+    all_breakers = {history.get_breaker(item.terminal) for item in zone.breakers}
+    substations = {item.substation for item in zone.breakers}
+    if not any(" + bus " in other.name and other.terminals[0].substation in substations for other in history.zones):
+        terminals = zone.terminals if window.stage == 1 else zone.breakers
+        return set(execution.breakers) == {history.get_breaker(item.terminal) for item in terminals}
+    necessary_breakers = {history.get_breaker(breaker) for fault in history.faults for breaker in fault.breakers
+                          if fault.zone == zone.id and is_window_of_period(fault.periods[0], window)}
+    return necessary_breakers <= set(execution.breakers) <= all_breakers
 
 
 def check_selectivity(history: History) -> Iterator[str]:
-    """Expects that every disconnector is closed."""
+    """Expects that no disconnector moves."""
     for execution in history.executions:
-        zone = history.zones[execution.window.zone]
-        if is_healthy(history, execution):
+        if find_inception(history, execution) == NEVER:
             yield f"{history.format_window(execution.window)} was healthy"
-        terminals = zone.terminals if execution.window.stage == 1 else zone.breakers
-        if set(execution.breakers) != {history.get_breaker(item.terminal) for item in terminals}:
+        if not is_breaker_set_right(history, execution):
             yield f"{history.format_window(execution.window)} has the unexpected breakers {execution.breakers}"

@@ -19,8 +19,9 @@ MAX_DATAGRAM_AGE = 1000 * MILLISECOND
 RECOVERY_TIME = 2000 * MILLISECOND
 MAX_LINGERING_STATUS_COUNT = 4
 EVENT_ALARMS = {CLOCK_STEP: "clock_fault", DISK_STALL: "disk_stalled", DISK_FULL: "disk_failed"}
-WARNINGS = {"clock_offset", "clock_unsynchronized"}
-INHIBITIONS = {"operator_block", "shadow_mode"}
+WARNINGS = {"clock_offset", "clock_unsynchronized", "disk_low"}
+ROLLOUT_REASONS = {"rollout_awaits_files", "rollout_awaits_commit"}
+INHIBITIONS = {"operator_block", "shadow_mode", *ROLLOUT_REASONS}
 # These last beyond their cause, or have one that is no failure of the scenario.
 LASTING_ALARMS = {"clock_unsynchronized", "datagrams_rejected", *INHIBITIONS}
 
@@ -39,9 +40,15 @@ def get_alarms(area: AreaStatus) -> set[str]:
     return {alarm["alarm"] for alarm in area["alarms"]}
 
 
+def has_peer_grant(history: History, holder: str, epoch: int, span: Span) -> bool:
+    """A master that hears no substation sends no bid, but can hold authority under its peer's grant."""
+    return any(history.node_names[grant.receiver] == holder and grant.retired_epoch < epoch
+               and overlaps([(grant.start, grant.end)], *span) for grant in history.capture.delivered["PeerGrant"])
+
+
 @deduplicate_violations
 def check_holders(history: History) -> KeyedViolations:
-    """A named holder has recently claimed the named epoch, and a master that held authority throughout is named."""
+    """A named holder has recently held the named epoch, and a master that held authority throughout is named."""
     epoch_claims: dict[tuple[str, int], tuple[int, int]] = {}
     for bid in history.capture.get_claims():
         key = (history.node_names[bid.sender], bid.epoch)
@@ -54,7 +61,9 @@ def check_holders(history: History) -> KeyedViolations:
             recent_span = (start - MAX_STATUS_AGE, end + 20 * MILLISECOND)
             if (holder := area["holder"]) and not (
                     overlaps([epoch_claims.get((holder, area["epoch"]), (NEVER, 0))], *recent_span)
-                    and history.has_claim(history.node_ids[holder], *recent_span)):
+                    and history.has_claim(history.node_ids[holder], *recent_span)
+                    or (holder, area["epoch"]) not in epoch_claims
+                    and has_peer_grant(history, holder, area["epoch"], recent_span)):
                 yield (holder, area["epoch"]), f"{label} names {holder}, which did not hold the epoch {area['epoch']}"
             if not holder and not status["source"] and area["state"] != "unknown":
                 for master in history.area_masters[area["area"]]:
@@ -93,25 +102,26 @@ def get_order_list_span(status: Request) -> Span:
     return status["started_at"] - MAX_ORDER_LIST_AGE, status["ended_at"]
 
 
-def find_covered_zones(history: History, area: int, setting: Setting) -> set[int]:
+def find_covered_zones(history: History, area: int, inhibition: Inhibition, start: int, end: int) -> set[int]:
     return {zone.id for zone in history.zones
-            if zone.area == area and any(setting.covers_breaker(zone, item.terminal) for item in zone.breakers)}
+            if any(inhibition.covers_breaker(history, zone, item.terminal) for item in zone.breakers)
+            and history.find_owning_area(zone.id, start, end) == area}
 
 
 @deduplicate_violations
 def check_unprotected_zones(history: History) -> KeyedViolations:
     inhibitions = find_inhibitions(history)
     for status, area in list_area_statuses(history):
-        label = history.format_request(status)
+        label, span = history.format_request(status), get_order_list_span(status)
         listed_zones = {zone["zone_id"] for zone in area["unprotected_zones"]}
         for node in find_unusable_substations(history, status, area["area"]):
             for zone in history.zones:
-                if (zone.area == area["area"] and zone.id not in listed_zones
+                if (history.find_owning_area(zone.id, *span) == area["area"] and zone.id not in listed_zones
                         and any(item.substation == node for item in zone.terminals)):
                     yield node, f"{label} shows {zone.name} as protected without {history.node_names[node]}"
         for inhibition in inhibitions:
-            if inhibition.is_confirmed(*get_order_list_span(status)):
-                for zone_id in find_covered_zones(history, area["area"], inhibition.setting) - listed_zones:
+            if inhibition.is_confirmed(*span):
+                for zone_id in find_covered_zones(history, area["area"], inhibition, *span) - listed_zones:
                     yield inhibition.setting, (f"{label} shows {history.zones[zone_id].name} as protected despite the "
                                                f"{history.format_request(inhibition.order)}")
 
@@ -124,13 +134,15 @@ def check_active_orders(history: History) -> KeyedViolations:
         setting_inhibitions[inhibition.setting].append(inhibition)
     for status, area in list_area_statuses(history):
         span = get_order_list_span(status)
-        listed_reasons = {order["reason"] for order in area["active_orders"]}
+        # A rollout's copy of an order has a reason that names the first one.
+        listed_reasons = " ".join(order["reason"] for order in area["active_orders"])
         for setting, inhibitions in setting_inhibitions.items() if "orders_unknown" not in get_alarms(area) else ():
             if any(inhibition.order["reason"] in listed_reasons for inhibition in inhibitions):
-                if not any(inhibition.may_be_in_force(*span) for inhibition in inhibitions):
+                start = min(span[0], history.rollout_span[0]) if setting.is_area_wide() else span[0]
+                if not any(inhibition.may_be_in_force(start, span[1]) for inhibition in inhibitions):
                     yield (setting, "lifted"), f"{history.format_request(status)} lists the lifted {setting}"
-            elif (any(inhibition.is_confirmed(*span) for inhibition in inhibitions)
-                  and find_covered_zones(history, area["area"], setting)):
+            elif any(inhibition.is_confirmed(*span) and find_covered_zones(history, area["area"], inhibition, *span)
+                     for inhibition in inhibitions):
                 yield (setting, "confirmed"), f"{history.format_request(status)} lacks the confirmed {setting}"
 
 
@@ -163,7 +175,7 @@ def check_alarms(history: History) -> Iterator[str]:
         name, expected_alarm = history.node_names[node], EVENT_ALARMS[event.action]
         if abs(event.clock_offset) > MAX_DATAGRAM_AGE and "master" not in history.configs[node]:
             # The masters drop its heartbeats, and with them its alarm.
-            name, expected_alarm = history.node_names[history.get_masters(0)[0]], "datagrams_rejected"
+            name, expected_alarm = history.node_names[history.area_masters[0][0]], "datagrams_rejected"
         if not any(alarm["alarm"] == expected_alarm and name in alarm["nodes"] for status in history.statuses
                    if event.time <= status["ended_at"] and status["started_at"] <= event.time + ALARM_TIME
                    for area in status["areas"] for alarm in area["alarms"]):
@@ -176,7 +188,8 @@ def list_symptoms(history: History, status: Request, area: AreaStatus) -> set[st
     symptoms = {f"the alarm {alarm['alarm']} for {alarm['nodes'][0]}"
                 for alarm in area["alarms"] if alarm["alarm"] not in ignored_alarms}
     symptoms |= {f"a zone with {zone['reason']} at {zone['substations']}"
-                 for zone in area["unprotected_zones"] if zone["reason"] not in INHIBITIONS}
+                 for zone in area["unprotected_zones"] if zone["reason"] not in INHIBITIONS
+                 and not history.is_moving(zone["zone_id"], status["started_at"], status["ended_at"])}
     fault_spans = ((period.start, period.end or NEVER) for fault in history.faults for period in fault.periods)
     if area["unsaved_decisions"] and not overlaps(fault_spans, status["started_at"] - 1000 * MILLISECOND,
                                                   status["ended_at"]):
@@ -199,21 +212,3 @@ def check_recovery(history: History) -> Iterator[str]:
         if len(times) > MAX_LINGERING_STATUS_COUNT:
             yield (f"area {area_index} shows {symptom} in {len(times)} statuses from {history.format_time(times[0])} "
                    f"to {history.format_time(times[-1])}")
-
-
-@deduplicate_violations
-def check_missed_faults(history: History) -> KeyedViolations:
-    """A zone that a standing failure keeps from tripping is listed as unprotected just before its fault."""
-    failure_edges = [(time, time) for span in history.failure_spans for time in span]
-    for fault in history.report["faults"]:
-        time = history.from_scenario_ms(fault["at_ms"])
-        if (fault["outcome"] not in ("late", "refused") or not fault["miss_cause"]
-                or fault["refusal_reason"] in ("blocked", "shadow", "partly_blocked")
-                or overlaps(failure_edges, time - 800 * MILLISECOND, time + 50 * MILLISECOND)):
-            continue
-        for status, area in list_area_statuses(history):
-            if (not status["source"] and area["area"] == fault["area"]
-                    and time - 300 * MILLISECOND < status["started_at"] and status["ended_at"] < time
-                    and all(zone["zone"] != fault["element"] for zone in area["unprotected_zones"])):
-                yield time, (f"{history.format_request(status)} shows {fault['element']} as protected, but its fault "
-                             f"at {fault['at_ms']} ms was {fault['outcome']}: {fault['miss_cause']}")
