@@ -95,7 +95,7 @@ up to 43% of stolen time, and in some areas both fell 500 ms behind. Their subst
 
 Question: are those misses and violations gone once a master sheds routine frames, and the hosts have headroom? The same 199 machines, with 6 cores for a master and 4 for ten substations.
 
-It has no answer. On that set of machines over half of the links between them never came up, and the programs could not be copied to most. I had queued the run behind the copy without looking at its result, so finding that out took 20 minutes and 255 core-hours.
+It has no answer. On that set of machines over half of the machines lacked links to some others, and the programs could not be copied to most. I had queued the run behind the copy without looking at its result, so finding that out took 20 minutes and 255 core-hours.
 Check the links with a trivial command before anything else.
 
 ## One area on 32 machines, after the speed work
@@ -169,3 +169,8 @@ One storm of 75 s with real failures had no violation and no unsaved decision. I
 | Of two witnesses' | 9 of 53 |
 | Of two machines of substations | 8 of 64 |
 | Three link cuts of 1 s | 3 of 64 |
+
+## The whole grid with headroom
+
+Question: is a run of the whole grid valid and free of violations once a master sheds routine frames, receives a third fewer datagrams, and no host is saturated? One machine cannot carry it in real time.
+The smallest cluster that answers it has 199 machines: 6 cores for a master, 3 for ten substations, and 2 for a distributor or four witnesses.
