@@ -174,3 +174,20 @@ One storm of 75 s with real failures had no violation and no unsaved decision. I
 
 Question: is a run of the whole grid valid and free of violations once a master sheds routine frames, receives a third fewer datagrams, and no host is saturated? One machine cannot carry it in real time.
 The smallest cluster that answers it has 199 machines: 6 cores for a master, 3 for ten substations, and 2 for a distributor or four witnesses.
+
+Commit 4ae4ff9, `many_machines_all_areas.toml` with default settings. Only the third run had the two power losses, and it also lacked one host of ten substations, whose clock was 2.1 ms off.
+
+| Run | Exit status | Violations | Missed | Probe late, all / faulted lines | Worst area (its probe) | Interrupted faults missed | Handovers | Miss stages | Simulator lag, p99.9, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Seed 601 | 1 | 12 | 4652 of 23040, 20.19% | 8.63% / 8.74% | 45.14% (16.30% / 15.03%) | 2 of 4, 50.00% | 1946 | frames 53, master 128, authority 1282, network 1894, substation 450, testbed 845 | 864.6 |
+| Seed 602-total | 0 | 0 | 4246 of 23040, 18.43% | 8.08% / 7.69% | 35.69% (15.92% / 13.90%) | 2 of 4, 50.00% | 1256 | frames 56, master 126, authority 879, network 1889, substation 849, testbed 447 | 108.1 |
+| Seed 603 | 0 | 0 | 4450 of 23040, 19.31% | 10.24% / 9.80% | 35.42% (14.67% / 16.45%) | 1 of 4, 25.00% | 1886 | frames 270, master 67, authority 1236, network 1910, substation 499, testbed 468 | 29.5 |
+
+**Every run was valid,** and the misses fell from 46 to 20%. The 12 violations are substations' refusals of healthy zones. The records took 60 MB a run.
+
+**The witnesses' machines were busy, and the rest waited.** Hosts of masters and of substations were idle for over half of the time, but those of four witnesses for 11%. A witness takes 0.45 of a core with its emulator and its share of the tunnel, against 0.1 for another substation.
+Those 20 hosts were in 4,891 of the first run's 4,986 network outages. A lease ends 38 ms after its bid at most, so their queues of 50 to 150 ms lapsed it: that is the 1,900 handovers and the 1,250 misses for authority. I had sized them from a run in which every host was saturated, where that did not show.
+
+## One core for two substations
+
+Question: the largest run fits the budget only if a machine of two substations has one core, on which the daemons preempt the tunnel. Does that work, and does a witness need a second core? One area on 56 machines answers it.
