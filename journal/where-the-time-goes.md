@@ -191,3 +191,20 @@ Those 20 hosts were in 4,891 of the first run's 4,986 network outages. A lease e
 ## One core for two substations
 
 Question: the largest run fits the budget only if a machine of two substations has one core, on which the daemons preempt the tunnel. Does that work, and does a witness need a second core? One area on 56 machines answers it.
+
+Commit 4ae4ff9, a storm of 400 faults on 88 substations. No run had a violation. One master's host had 40% of its time stolen throughout, and single hosts of substations up to 71%.
+
+| Witness's cores | Substations' scheduler | Seed | Missed | Probe late | Handovers | For authority |
+|---|---|---|---|---|---|---|
+| 2 | Real-time | 611 | 27.3% | 12.0% | 6 | 3 |
+| 1 | Real-time | 611 | 17.8% | 9.2% | 9 | 5 |
+| 2 | Default | 611 | 13.5% | 7.7% | 10 | 3 |
+| 2 | Real-time | 612 | 19.8% | 12.5% | 3 | 0 |
+| 2 | Default | 612 | 23.8%; invalid, because one emulator fell behind | 12.5% | 1 | 0 |
+
+A sixth run did not count: my script let five hosts time out before it began.
+
+One core is enough. A host of two substations was idle for 60% of the time, and a witness's for 42%. Without real-time priorities the misses move from the network's stage to the emulator's, and the ratio to the probe stays at 1.6 to 2.3.
+
+The faults of the stalling master were missed 1.5 to 3.4 times as often as its peer's, although its probes were only 1.4 to 2.3 times as late. **A probe is timed from its sending, so it omits the stalls of its sender,** during which a master's deadline runs.
+Each host now also counts the pairs from their due times, with one for each interval of a stall. That is a second figure, to explain the gap; the targets stay with the first.

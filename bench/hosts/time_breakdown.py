@@ -76,12 +76,19 @@ def format_probe(probe: Json | None) -> str:
     return " / ".join(f"{100 * (1 - share):.2f}%" for share in shares if share is not None)
 
 
+def format_due_probe(hosts: Sequence[Json]) -> str:
+    """The share of late pairs if each counts from its due time, which includes the stalls of the master's host."""
+    late_count, pair_count = (sum(host["measurements"].get(key, 0) for host in hosts)
+                              for key in ("udp_probe_late_due_pair_count", "udp_probe_due_pair_count"))
+    return f"{100 * late_count / pair_count:.2f}%" if pair_count else ""
+
+
 def make_run_row(path: Path, report: Json) -> list[object]:
     worst_area = min(report["areas"], key=lambda area: float(area["on_time_share"] if area["fault_count"] else 1))
     stages = report["summary"].get("miss_stages", {})
     lag = report["testbed"].get("simulator_lag")
     return [path.parent.name, report["exit_status"], len(report["violations"]), format_misses(report["faults"]),
-            format_probe(report["summary"].get("probe")),
+            format_probe(report["summary"].get("probe")), format_due_probe(report["testbed"]["hosts"]),
             f"{100 * (1 - worst_area['on_time_share']):.2f}% ({format_probe(worst_area.get('probe'))})",
             format_misses(find_interrupted_faults(report)), len(report["handovers"]),
             ", ".join(f"{stage} {count}" for stage, count in stages.items() if count),
@@ -122,7 +129,7 @@ def main() -> None:
     parser.add_argument("--runs-only", action="store_true", help="print only the table of the runs")
     options = parser.parse_args()
     reports = {path: json.loads(path.read_text()) for path in options.reports}
-    print_table(("Run", "Exit status", "Violations", "Missed", "Probe late, all / faulted lines",
+    print_table(("Run", "Exit status", "Violations", "Missed", "Probe late, all / faulted lines", "From its due time",
                  "Worst area (its probe)", "Interrupted faults missed", "Handovers", "Miss stages",
                  "Simulator lag, p99.9, ms"),
                 (make_run_row(path, report) for path, report in reports.items()))

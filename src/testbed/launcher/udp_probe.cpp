@@ -21,6 +21,11 @@ constexpr std::uint32_t kProbeMagic = 0x32'42'52'50;  // "PRB2"
 
 }  // namespace
 
+std::int64_t count_due_pairs(Duration lateness, Duration duration) {
+  const Duration newest_age = lateness % kPathProbeInterval;
+  return duration < newest_age ? 0 : (std::min(duration, lateness) - newest_age) / kPathProbeInterval + 1;
+}
+
 struct UdpProbe::ProbeDatagram {
   std::uint32_t magic = kProbeMagic;
   /// Counts the path probes, two for each pair. Absent in a clock probe.
@@ -80,7 +85,7 @@ void UdpProbe::run_until_stopped() {
     wait_for_events(descriptors, std::min({next_clock_probe_at_, next_path_probe_at_, stop_at_, now + 1s}) - now);
     receive_probes();
     channel_.receive_messages<ProbeRequest>([&]<class Request>(const Request& request) {
-      next_path_probe_at_ = pairs_.empty() ? kNever : now;
+      next_path_probe_at_ = pairs_.empty() ? kNever : read_system_time();
       if constexpr (std::is_same_v<Request, StopRun>) {
         // Other hosts echo until `at`, so no probe is still in flight then.
         next_path_probe_at_ = kNever;
@@ -98,17 +103,17 @@ void UdpProbe::send_due_probes(Timestamp now) {
     send_probe(setup_.get_coordinator().address, {.sent_at = read_system_time()});
   }
   if (now >= next_path_probe_at_) {
-    next_path_probe_at_ = now + kPathProbeInterval;
-    send_pair();
+    send_pair(now - std::exchange(next_path_probe_at_, now + kPathProbeInterval));
   }
 }
 
-void UdpProbe::send_pair() {
+void UdpProbe::send_pair(Duration lateness) {
   const std::uint64_t pair_index = sent_pair_count_++;
   PathPair& pair = pairs_[pair_index % pairs_.size()];
   ++pair.counts.pair_count;
   ++pair.counts.late_count;
-  pending_pairs_[pair_index % pending_pairs_.size()] = {pair_index};
+  pending_pairs_[pair_index % pending_pairs_.size()] = {pair_index, lateness};
+  statistics_.due_pair_count += count_due_pairs(lateness, lateness);
   const Timestamp sent_at = read_system_time();
   for (std::size_t index = 0; index < pair.paths.size(); ++index) {
     send_probe(pair.paths[index].address, {.probe_index = 2 * pair_index + index, .sent_at = sent_at});
@@ -151,11 +156,15 @@ void UdpProbe::record_echo(const ProbeDatagram& probe, Timestamp received_at) {
   statistics_.round_trip.record_action(probe.sent_at, received_at);
   PathPair& pair = pairs_[pair_index % pairs_.size()];
   PendingPair& pending = pending_pairs_[pair_index % pending_pairs_.size()];
-  if (*probe.echoed_at - probe.sent_at > pair.paths[path_index].slack) {
+  const Duration margin = pair.paths[path_index].slack - (*probe.echoed_at - probe.sent_at);
+  if (margin < Duration{}) {
     ++statistics_.late_count;
-  } else if (pending.pair_index == pair_index && !pending.timely_paths.all() &&
-             pending.timely_paths.set(path_index).all()) {
-    --pair.counts.late_count;
+  } else if (pending.pair_index == pair_index && !pending.timely_paths.all()) {
+    pending.margin = std::min(pending.margin, margin);
+    if (pending.timely_paths.set(path_index).all()) {
+      --pair.counts.late_count;
+      statistics_.timely_due_pair_count += count_due_pairs(pending.send_lateness, pending.margin);
+    }
   }
 }
 
@@ -188,6 +197,10 @@ HostRecord UdpProbe::make_results() const {
     results.measurements.push_back({"udp_probe_sent_count", static_cast<double>(sent_count)});
     results.measurements.push_back({"udp_probe_lost_count", static_cast<double>(lost_count)});
     results.measurements.push_back({"udp_probe_late_count", static_cast<double>(statistics_.late_count)});
+    results.measurements.push_back({"udp_probe_due_pair_count", static_cast<double>(statistics_.due_pair_count)});
+    results.measurements.push_back(
+        {"udp_probe_late_due_pair_count",
+         static_cast<double>(statistics_.due_pair_count - statistics_.timely_due_pair_count)});
   }
   return results;
 }

@@ -14,6 +14,9 @@ using ProbeRequest = std::variant<BeginScenario, StopRun>;
 /// The HostRecord holds the probe's results only.
 using ProbeReport = std::variant<ClockMeasurement, HostRecord>;
 
+/// Returns how many pairs fell due in the last `duration` before a pair that was sent `lateness` after its due time.
+std::int64_t count_due_pairs(Duration lateness, Duration duration);
+
 /// Measures the real network with bare UDP datagrams that bypass the daemons and the link emulator: this host's clock
 /// against the coordinator's, and the paths from this host's masters to their substations, two at once as for a trip.
 /// Echoes other hosts' probes.
@@ -44,7 +47,11 @@ class UdpProbe {
   /// A pair of probes whose echoes may still arrive.
   struct PendingPair {
     std::uint64_t pair_index = 0;
+    /// How long after its due time the pair was sent.
+    Duration send_lateness{};
     std::bitset<2> timely_paths;
+    /// The least slack that its timely probes have left.
+    Duration margin = Duration::max();
   };
 
   /// The fastest probe in each direction among consecutive clock probes; each includes the clock offset.
@@ -56,13 +63,17 @@ class UdpProbe {
 
   struct PathStatistics {
     std::uint64_t late_count = 0;
+    /// A stalled host sends no probe, but its master's deadlines run. So these two count a pair for each interval of a
+    /// stall too, and time each pair from when it was due.
+    std::int64_t due_pair_count = 0;
+    std::int64_t timely_due_pair_count = 0;
     LatenessRecorder one_way;
     LatenessRecorder round_trip;
   };
 
   void add_path_pairs(NodeId master);
   void send_due_probes(Timestamp now);
-  void send_pair();
+  void send_pair(Duration lateness);
   void send_probe(const SocketAddress& destination, const ProbeDatagram& probe) const;
   void receive_probes();
   void record_echo(const ProbeDatagram& probe, Timestamp received_at);

@@ -66,11 +66,26 @@ ProbePairCounts sum_counts(const HostRecord& record) {
   return total;
 }
 
+double get_measurement(const HostRecord& record, const std::string& name) {
+  return std::ranges::find(record.measurements, name, &HostMeasurement::name)->value;
+}
+
+TEST(DuePairs, EachIntervalOfAStallCounts) {
+  EXPECT_EQ(count_due_pairs(0ms, 0ms), 1);
+  EXPECT_EQ(count_due_pairs(3ms, 2ms), 0);
+  // Pairs fell due 21, 17, 13, 9, 5 and 1 ms ago.
+  EXPECT_EQ(count_due_pairs(21ms, 1h), 6);
+  EXPECT_EQ(count_due_pairs(21ms, 8ms), 2);
+}
+
 TEST_F(UdpProbeTest, PairIsOnTimeIfBothProbesAre) {
   for (const std::size_t host_index : {0, 1, 2}) {
     start_host(host_index);
   }
-  const ProbePairCounts counts = sum_counts(run_probes());
+  const HostRecord record = run_probes();
+  const ProbePairCounts counts = sum_counts(record);
+  EXPECT_GE(get_measurement(record, "udp_probe_due_pair_count"), counts.pair_count);
+  EXPECT_EQ(get_measurement(record, "udp_probe_late_due_pair_count"), 0);
   EXPECT_GT(counts.pair_count, 0);
   EXPECT_EQ(counts.late_count, 0);
 }
@@ -79,8 +94,9 @@ TEST_F(UdpProbeTest, PairIsLateIfEitherProbeIs) {
   start_host(0);
   start_host(1);
   const HostRecord record = run_probes();
-  const auto lost_count = std::ranges::find(record.measurements, "udp_probe_lost_count", &HostMeasurement::name)->value;
+  const double lost_count = get_measurement(record, "udp_probe_lost_count");
   const ProbePairCounts counts = sum_counts(record);
+  EXPECT_GE(get_measurement(record, "udp_probe_late_due_pair_count"), counts.late_count);
   // Some lines have one end on the silent host, some have both, and some neither.
   EXPECT_GT(2 * counts.late_count, lost_count);
   EXPECT_LT(counts.late_count, lost_count);
