@@ -119,6 +119,18 @@ void SqliteDatabase::set_checkpoint_on_close(bool is_enabled) {
   sqlite3_db_config(handle_.get(), SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, is_enabled ? 0 : 1, nullptr);
 }
 
+std::optional<std::uint64_t> SqliteDatabase::try_restart_write_ahead_log() {
+  int frame_count = -1;
+  sqlite3_busy_timeout(handle_.get(), 0);
+  const int result = sqlite3_wal_checkpoint_v2(handle_.get(), "main", SQLITE_CHECKPOINT_RESTART, &frame_count, nullptr);
+  sqlite3_busy_timeout(handle_.get(), kBusyTimeoutMs);
+  if (result == SQLITE_BUSY && frame_count >= 0) {
+    return frame_count;
+  }
+  check_result(handle_.get(), result);
+  return std::nullopt;
+}
+
 void SqliteDatabase::copy_database(const std::filesystem::path& file) {
   if (sqlite3_get_autocommit(handle_.get()) == 0) {
     execute_sql("ROLLBACK");

@@ -3,6 +3,7 @@
 #include <sqlite3.h>
 #include <filesystem>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "common/core/node.hpp"
@@ -26,6 +27,9 @@ class SqliteDatabase {
   bool has_locks() const { return has_locks_; }
   /// Unless `is_enabled`, the destructor leaves the files as they are, instead of checkpointing and deleting the WAL.
   void set_checkpoint_on_close(bool is_enabled);
+  /// Copies the WAL into the database and syncs that, so that the next commit starts a new WAL. If a reader prevents
+  /// that, returns at once with the number of frames that the WAL keeps.
+  std::optional<std::uint64_t> try_restart_write_ahead_log();
   /// Replaces the content of the database `file` with this one's committed content, and syncs it.
   void copy_database(const std::filesystem::path& file);
 

@@ -21,7 +21,7 @@ inline std::uint32_t load_big_endian_word(ByteSpan bytes, std::size_t offset) {
   return boost::endian::load_big_u32(bytes.subspan(offset, sizeof(std::uint32_t)).data());
 }
 
-/// Reads a file that no SQLite connection of this process has open; see LogFileAccess. An absent file is empty.
+/// Reads a file on which no SQLite connection of this process has a lock; see LogFileAccess. An absent file is empty.
 class RawFileReader {
  public:
   explicit RawFileReader(const std::filesystem::path& file)

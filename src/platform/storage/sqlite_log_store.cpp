@@ -53,15 +53,15 @@ void visit_records(SqliteStatement& statement, const LogStore::RecordVisitor& vi
 
 std::uint64_t to_column_value(Tick tick) { return static_cast<std::uint64_t>(tick.time_since_epoch().count()); }
 
-/// Copies the WAL into the database and syncs that, so that the next commit starts a new WAL.
-void restart_write_ahead_log(const SqliteDatabase& database) {
-  SqliteStatement statement(database, "PRAGMA wal_checkpoint(RESTART)");
-  statement.for_each_row([&] {
-    if (statement.get_integer(0) != 0) {
-      throw StoreError("a reader in another process blocks the checkpoint");
-    }
-    return true;
-  });
+/// After a failed sync, the WAL's last frames may exist only in the kernel's cache, which will not write them again.
+/// Makes later commits independent of that, without waiting for a reader in another process, such as a backup.
+void persist_write_ahead_log(SqliteDatabase& database, const fs::path& data_directory) {
+  if (const std::optional<std::uint64_t> frame_count = database.try_restart_write_ahead_log()) {
+    // The write lock keeps the frames unchanged.
+    database.execute_sql("BEGIN IMMEDIATE");
+    rewrite_write_ahead_log(data_directory, *frame_count);
+    database.execute_sql("ROLLBACK");
+  }
 }
 
 }  // namespace
@@ -154,8 +154,7 @@ LogState SqliteLogStore::open_writable_log() {
   LogState state;
   try {
     state = open_connection(mode_);
-    // After a failed sync, the WAL's last frames may exist only in the kernel's cache, which will not write them again.
-    restart_write_ahead_log(connection_->database);
+    persist_write_ahead_log(connection_->database, data_directory_);
     access_->writer_versions = versions_ = locate_files();
   } catch (...) {
     connection_.reset();

@@ -114,4 +114,29 @@ void check_write_ahead_log(const std::filesystem::path& data_directory) {
   }
 }
 
+void rewrite_write_ahead_log(const std::filesystem::path& data_directory, std::uint64_t frame_count) {
+  constexpr std::uint64_t kChunkSize = 16 * kSqlitePageSize;
+  // SQLite has no POSIX lock on this file, so closing it releases none.
+  const RawFileReader wal(resolve_log_file(data_directory, 1));
+  const FileDescriptor writer(::open(wal.get_path().c_str(), O_WRONLY | O_CLOEXEC));
+  const auto check_success = [&](bool has_succeeded) {
+    if (!has_succeeded) {
+      throw StoreError(fmt::format("cannot rewrite {}: {}", kLogFileNames[1], std::strerror(errno)));
+    }
+  };
+  check_success(writer.get() >= 0);
+  const std::uint64_t size = std::min(wal.get_size(), kWalHeaderSize + frame_count * kWalFrameSize);
+  for (std::uint64_t offset = 0; offset < size; offset += kChunkSize) {
+    const ByteVector bytes = wal.read_bytes(offset, std::min(kChunkSize, size - offset));
+    check_success(!wal.get_last_failed_offset() && ::pwrite64(writer.get(), bytes.data(), bytes.size(),
+                                                              static_cast<off64_t>(offset)) == std::ssize(bytes));
+  }
+  check_success(::fdatasync(writer.get()) == 0);
+  // The kernel may have dropped a page that it could not write since SQLite read it.
+  if (const std::uint64_t valid_count = summarize_wal(wal).valid_frame_count; valid_count < frame_count) {
+    throw StoreError(
+        fmt::format("{} has {} frames, but only the first {} are valid", kLogFileNames[1], frame_count, valid_count));
+  }
+}
+
 }  // namespace wabp

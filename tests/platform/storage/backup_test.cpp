@@ -51,6 +51,29 @@ TEST_F(LogBackup, DocumentedBackupOfABusyLogRestoresAfterACrash) {
   EXPECT_EQ(get_status(kPrimary).corruption_count, 0);
 }
 
+TEST_F(LogBackup, NodeThatRestartsDuringABackupWritesItsWalAgainAndSaves) {
+  start_master(kPrimary);
+  append_decisions(50);
+  ASSERT_TRUE(run_until_synced());
+  const fs::path wal = get_directory(kPrimary) / "log.sqlite-wal";
+  const SqliteDatabase backup(get_directory(kPrimary) / "log.sqlite", AccessMode::read_with_locks);
+  append_decisions(5);
+  ASSERT_TRUE(run_until_synced());
+  get_service(kPrimary).reset();
+  const std::string frames = root.read_file(wal);
+  const fs::file_time_type old_time = fs::last_write_time(wal) - 1h;
+  fs::last_write_time(wal, old_time);
+
+  SqliteLogStore(get_directory(kPrimary), AccessMode::read_write).open_log();
+  EXPECT_GT(fs::last_write_time(wal), old_time);
+  EXPECT_TRUE(root.read_file(wal) == frames);
+  start_master(kPrimary);
+  append_decisions(5);
+  ASSERT_TRUE(run_until_synced());
+  EXPECT_TRUE(read_log(get_directory(kPrimary)).entries == entries);
+  EXPECT_EQ(get_status(kPrimary).get_loss_count(), 0);
+}
+
 TEST_F(LogBackup, RestoreOfALostDirectoryGivesItToTheOwnerOfItsParent) {
   start_master(kPrimary);
   append_decisions(3);
