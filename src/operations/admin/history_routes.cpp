@@ -1,6 +1,7 @@
 #include "operations/admin/history_routes.hpp"
 
 #include <fmt/core.h>
+#include <sstream>
 
 #include "operations/history/decision_record.hpp"
 #include "operations/history/text_formats.hpp"
@@ -20,6 +21,21 @@ PageQuery parse_tick_range(const HttpRequest& request) {
   return {.first = get_tick("from_ms", PageQuery{}.first),
           .last = get_tick("until_ms", PageQuery{}.last),
           .order = SortOrder::descending};
+}
+
+/// Reads the parameter `zones`, in which a hyphen follows each id, because a client would encode a comma.
+std::optional<std::set<ZoneId>> parse_zones(const HttpRequest& request) {
+  const auto parameter = request.parameters.find("zones");
+  if (parameter == request.parameters.end()) {
+    return std::nullopt;
+  }
+  std::set<ZoneId> zones;
+  std::istringstream stream(parameter->second);
+  for (HttpRequest item; std::getline(stream, item.parameters["zones"], '-');) {
+    constexpr auto kMaxId = std::numeric_limits<std::underlying_type_t<ZoneId>>::max();
+    zones.insert(static_cast<ZoneId>(item.get_integer("zones", 0, 0, kMaxId)));
+  }
+  return zones;
 }
 
 HttpResponse list_decisions(const HistorySourceProvider& get_sources, const HttpRequest& request) {
@@ -63,15 +79,21 @@ HttpRoute make_log_route(const HistorySource& source) {
     query.order = request.get_integer("descending", 0, 0, 1) == 1 ? SortOrder::descending : SortOrder::ascending;
     query.includes_local_entries = request.get_integer("local", 0, 0, 1) == 1;
     query.includes_coverage = request.get_integer("coverage", 0, 0, 1) == 1;
+    query.zones = parse_zones(request);
     return HttpResponse{.content_type = "application/octet-stream", .body = encode_log_page(source.read_page(query))};
   };
   return {serve_page, /*may_block=*/true};
 }
 
 std::string make_log_target(const PageQuery& query) {
-  return fmt::format("{}?from_ms={}&until_ms={}&descending={:d}&local={:d}&coverage={:d}", kLogPath,
+  std::string zones = query.zones ? "&zones=" : "";
+  for (const ZoneId zone : query.zones.value_or(std::set<ZoneId>{})) {
+    zones += fmt::format("{}-", to_underlying(zone));
+  }
+  return fmt::format("{}?from_ms={}&until_ms={}&descending={:d}&local={:d}&coverage={:d}{}", kLogPath,
                      query.first.time_since_epoch().count(), query.last.time_since_epoch().count(),
-                     query.order == SortOrder::descending, query.includes_local_entries, query.includes_coverage);
+                     query.order == SortOrder::descending, query.includes_local_entries, query.includes_coverage,
+                     zones);
 }
 
 }  // namespace wabp

@@ -10,6 +10,8 @@ namespace wabp {
 namespace {
 
 constexpr std::size_t kPageEntryCount = 1000;
+/// Bounds the time of a request whose zones have few entries.
+constexpr std::size_t kPageRecordCount = 50'000;
 
 /// It is followed by the state, by one byte for each entry's `is_saved`, and by an EntryList.
 struct PageHeader {
@@ -28,13 +30,25 @@ bool is_pending_refusal(const LogEntry& entry, const LogState& state, Timestamp 
                               [&](const auto& end) { return refusal->refusal.window.start < end.second; });
 }
 
+/// A damaged record is never omitted, so that it fails every query of its time.
+bool is_omitted(const LogRecord& record, const PageQuery& query) {
+  return query.zones && !query.zones->contains(record.key.zone) && !record.entry_bytes.empty() &&
+         record.entry_bytes.front() != RefusalEntry::kTypeCode &&
+         record.entry_hash == compute_log_hash(record.entry_bytes);
+}
+
 LogPage read_stored_page(const PageQuery& query, Timestamp now, SqliteLogStore& store, const LogState& state) {
   LogPage page{.state = state};
   Tick previous_tick;
+  std::size_t record_count = 0;
   store.read_tick_range(query.first, query.last, query.order, [&](const LogRecord& record) {
-    if (std::exchange(previous_tick, record.key.tick) != record.key.tick && page.entries.size() >= kPageEntryCount) {
+    const bool is_full = page.entries.size() >= kPageEntryCount || (query.zones && ++record_count > kPageRecordCount);
+    if (std::exchange(previous_tick, record.key.tick) != record.key.tick && is_full) {
       page.next_tick = record.key.tick;
       return false;
+    }
+    if (is_omitted(record, query)) {
+      return true;
     }
     const LogEntry entry = decode_record(record);
     // Rejected orders sort before every window, so they could fill the first page of a query of faults.

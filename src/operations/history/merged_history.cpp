@@ -160,6 +160,21 @@ void MergedHistory::read_uncovered_entries(Cursor& cursor) {
   }
 }
 
+void MergedHistory::select_rows(const std::set<ZoneId>& zones) {
+  row_zones_ = zones;
+  for (Cursor& cursor : cursors_) {
+    cursor.zones = zones;
+    // The row of a dead-station stage includes refusals of other zones.
+    for (const AreaCatalog* catalog : get_catalogs(cursor.source.catalog->get_area().id).list_catalogs()) {
+      for (const ZoneConfig& zone : catalog->get_master().zones) {
+        if (zone.dead_station) {
+          cursor.zones->insert(zone.id);
+        }
+      }
+    }
+  }
+}
+
 void MergedHistory::select_orders() {
   selects_orders_ = true;
   LogEntry entry;
@@ -384,7 +399,8 @@ std::optional<FaultHistory> MergedHistory::read_fault() {
       return std::nullopt;
     }
   } while (row->window.start < row_starts_.from || row->window.start >= row_starts_.until ||
-           (resumed_after_ && !is_before(*resumed_after_, row->window)));
+           (resumed_after_ && !is_before(*resumed_after_, row->window)) ||
+           (row_zones_ && !row->concerns_zone([this](ZoneId zone) { return row_zones_->contains(zone); })));
   FaultHistory fault = std::move(*row);
   // A saved mark is out of date if the peer has lost its disk since, so it counts only if that log is unreadable.
   const AreaId area = fault.catalog->get_area().id;
@@ -433,6 +449,7 @@ std::optional<FaultHistory> MergedHistory::merge_next_window() {
   for (Cursor& cursor : cursors_) {
     while (cursor.windows.empty() && cursor.next_tick) {
       PageQuery query = context_query_;
+      query.zones = cursor.zones;
       (query.order == SortOrder::ascending ? query.first : query.last) = *cursor.next_tick;
       load_page(cursor, read_next_page(cursor, query));
     }

@@ -43,6 +43,8 @@ class MergedHistory {
 
   /// Limits the gaps to the substations of the zones that `is_selected` accepts.
   void select_zones(std::function<bool(const ZoneConfig&)> is_selected) { is_zone_selected_ = std::move(is_selected); }
+  /// Makes read_fault() return only the rows that concern one of `zones`, which is much faster than reading all.
+  void select_rows(const std::set<ZoneId>& zones);
   /// Makes a gap of the time in which no log's catalog has a selected zone, because another area may have owned it.
   void require_zone_records() { requires_zone_records_ = true; }
   /// Makes the gaps those of the audit trail: times at which no master ran whose log has survived.
@@ -86,6 +88,8 @@ class MergedHistory {
     bool has_unconfirmed_flag = false;
     bool is_offline = false;
     bool has_failed = false;
+    /// See PageQuery.
+    std::optional<std::set<ZoneId>> zones;
   };
 
   struct Area {
@@ -128,6 +132,7 @@ class MergedHistory {
   /// The starts of the rows that read_fault() returns.
   TickInterval row_starts_;
   std::optional<Window> resumed_after_;
+  std::optional<std::set<ZoneId>> row_zones_;
   std::vector<Cursor> cursors_;
   std::map<AreaId, Area> areas_;
   std::map<AreaId, CatalogHistory> catalogs_;

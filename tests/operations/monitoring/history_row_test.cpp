@@ -141,6 +141,55 @@ TEST_F(HistoryRows, PagesReturnEachRowOnceAlthoughMoreRowsThanTheLimitShareATime
   EXPECT_EQ(paged_ids, list_ids(list_faults({.order = SortOrder::descending})));
 }
 
+TEST_F(HistoryRows, SelectedZoneHasItsRowsAndAllOutagesWithoutTheOtherDecisions) {
+  constexpr ZoneId kSelectedZone{8};
+  constexpr ZoneId kStationZone{9};
+  primary.master.zones.push_back({.id = kSelectedZone});
+  primary.master.zones.push_back({.id = kStationZone, .dead_station = DeadStationConfig{kSubstation, 250ms}});
+  const auto make_decision = [](Window window) { return DecisionEntry{.decision = {window, {TerminalId{1}}}}; };
+  RefusalEntry station_refusal = make_refusal(3000, 8);
+  station_refusal.refusal.substations = {kSubstation};
+  RefusalEntry outage = make_refusal(5000);
+  outage.reporter = kSubstation;
+  outage.refusal.substations = {kSubstation};
+  LogContents log{.entries = {make_refusal(990, 8), make_decision({kSelectedZone, 1, Tick{1000ms}}), make_refusal(1990),
+                              make_decision_entry(kPrimary, 2000), station_refusal,
+                              make_decision({kStationZone, kDeadStationStage, Tick{3200ms}}), outage}};
+  for (int index = 0; index < 3000; ++index) {
+    log.entries.emplace_back(make_decision_entry(kPrimary, 10'000 + 100 * index));
+  }
+  write_log(primary.runtime.data_directory, log);
+  const MasterClients clients = make_clients();
+  HistorySource source = get_history_sources(clients).front();
+  std::size_t entry_count = 0;
+  source.read_page = [&, route = make_log_route(source)](const PageQuery& query) {
+    LogPage page = decode_log_page(route.handle_request(parse_request_target(make_log_target(query))).body);
+    entry_count += query.order == SortOrder::descending && query.first == Tick{} ? page.entries.size() : 0;
+    return page;
+  };
+  const auto read_rows = [](MergedHistory& history) {
+    OrderedJson rows = OrderedJson::array();
+    while (const auto fault = history.read_fault()) {
+      rows.push_back(summarize_fault(*fault));
+    }
+    return rows;
+  };
+  MergedHistory selection({source}, {.order = SortOrder::descending});
+  selection.select_rows({kSelectedZone});
+  const OrderedJson rows = read_rows(selection);
+  EXPECT_LT(entry_count, 1100);
+
+  MergedHistory whole({source}, {.order = SortOrder::descending});
+  const OrderedJson all_rows = read_rows(whole);
+  ASSERT_EQ(all_rows.size(), 3003);
+  EXPECT_EQ(rows, OrderedJson::array({all_rows[3000], all_rows[3002]}));
+  EXPECT_EQ(rows.at(0).at("zone_id"), 9);
+  EXPECT_EQ(describe_completeness(selection), describe_completeness(whole));
+  EXPECT_THAT(
+      whole.find_gaps(),
+      testing::Contains(testing::Truly([](const AreaGap& item) { return item.gap.ticks.from == Tick{5000ms}; })));
+}
+
 TEST_F(HistoryRows, RefusalOfAStandbyIsUnconfirmedWithoutTheHoldersReports) {
   RefusalEntry refusal = make_refusal(1000);
   const auto get_outcome = [&](std::vector<LogEntry> log_entries) {

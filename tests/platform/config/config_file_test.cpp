@@ -70,6 +70,10 @@ TEST_F(ConfigFile, ReadsValuesDefaultsAndRelativePaths) {
   EXPECT_EQ(config.runtime.data_directory, directory.get_path() / "data");
 }
 
+TEST_F(ConfigFile, ReceiveRingKeyOfEarlierReleasesIsAccepted) {
+  EXPECT_EQ(read_edited_example("[runtime]", "[runtime]\nreceive_ring = true").runtime.receive_ring, true);
+}
+
 TEST_F(ConfigFile, ConfigurationOfTheOtherDaemonIsNamedAsSuch) {
   EXPECT_THAT([] { read_substation_config(WABP_SOURCE_DIRECTORY "/tests/platform/config/data/master.toml"); },
               throws_input_error("master.toml:3: [master]: this is a configuration for wabp-master"));

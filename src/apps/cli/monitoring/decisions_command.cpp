@@ -36,16 +36,11 @@ std::vector<HistorySource> select_sources(const MasterClients& masters, Decision
   return sources;
 }
 
-bool is_zone_selected(const DecisionsOptions& options, ZoneId zone) {
-  return options.zone.empty() || options.zone_ids.contains(zone);
-}
-
 void for_each_summary(MergedHistory& history, const DecisionsOptions& options, const SummaryVisitor& visitor) {
   std::size_t remaining_count = options.limit.value_or(options.format == "table" ? kDefaultTableLimit : SIZE_MAX);
   for (std::optional<FaultHistory> fault; remaining_count > 0 && (fault = history.read_fault());) {
     const OrderedJson summary = summarize_fault(*fault);
-    if (fault->concerns_zone([&](ZoneId zone) { return is_zone_selected(options, zone); }) &&
-        (options.outcome.empty() || summary["outcome"] == options.outcome)) {
+    if (options.outcome.empty() || summary["outcome"] == options.outcome) {
       visitor(summary);
       --remaining_count;
     }
@@ -101,7 +96,10 @@ ExitStatus print_decisions(DecisionsOptions options) {
   const auto open_history = [&] {
     MergedHistory history(sources, query);
     history.resume_after(before);
-    history.select_zones([&](const ZoneConfig& zone) { return is_zone_selected(options, zone.id); });
+    if (!options.zone.empty()) {
+      history.select_zones([&](const ZoneConfig& zone) { return options.zone_ids.contains(zone.id); });
+      history.select_rows(options.zone_ids);
+    }
     if (!options.zone.empty() && !options.from.empty()) {
       history.require_zone_records();
     }
@@ -113,6 +111,9 @@ ExitStatus print_decisions(DecisionsOptions options) {
   } else if (options.format == "csv") {
     // Each row states the completeness, which only a first pass can establish.
     MergedHistory first_pass = open_history();
+    if (!options.limit) {
+      first_pass.select_rows({});
+    }
     for_each_summary(first_pass, options, [](const OrderedJson&) {});
     print_csv(history, options, masters.front().get_catalog(), first_pass.is_complete());
   } else {
