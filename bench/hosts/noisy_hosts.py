@@ -18,7 +18,6 @@ from typing import Any
 
 DURATION_MS = 20_000
 FAULT_COUNT = 400
-FAILURE_INTERVAL_MS = 1500
 MASTERS = ("area0-primary", "area0-standby")
 MEAN_STALL_MS = 4.5
 STALLS_PER_SECOND = 22
@@ -55,8 +54,8 @@ def make_noise(generator: random.Random, substation_count: int, scale: float) ->
                                extra_delay_ms=height_ms, duration_ms=2 * height_ms)
 
 
-def make_failures(generator: random.Random, failure: str) -> Iterator[str]:
-    for index, at_ms in enumerate(range(FAILURE_INTERVAL_MS, DURATION_MS - 1000, FAILURE_INTERVAL_MS)):
+def make_failures(generator: random.Random, failure: str, interval_ms: int) -> Iterator[str]:
+    for index, at_ms in enumerate(range(interval_ms, DURATION_MS - 1000, interval_ms)):
         trigger = {"target": "holder", "on": "decision", "sent_count": index // 2 % 2, "timeout_ms": 300}
         if failure == "pause":
             yield format_event(at_ms, "pause", **trigger, scope="process", duration_ms=5 * 100 ** generator.random())
@@ -71,11 +70,11 @@ def make_scenario(options: argparse.Namespace, seed: int) -> tuple[str, int]:
     """Returns the scenario's text and the number of its failure events, which follow the storm."""
     generator = random.Random(seed)
     noise = list(make_noise(generator, options.substations, options.noise))
-    failures = list(make_failures(generator, options.failure))
+    failures = list(make_failures(generator, options.failure, options.failure_interval_ms))
     storm = format_event(0, "storm", count=FAULT_COUNT, duration_ms=DURATION_MS, zipf_exponent=1.2)
     events = ",\n".join((storm, *failures, *noise))
     return (f"seed = {seed}\nduration_ms = {DURATION_MS}\ngrid = {{substations = {options.substations}, areas = 1}}\n"
-            "network = {delay_ms = [4.5, 11.5], jitter_ms = 1, loss_percent = 0.1, loss_burst_length = 2}\n"
+            f"network = {{delay_ms = {options.delay_ms}, jitter_ms = 1, loss_percent = 0.1, loss_burst_length = 2}}\n"
             + (f"authority = {{{options.authority}}}\n" if options.authority else "") + f"event = [{events}]\n",
             len(failures))
 
@@ -122,6 +121,8 @@ def main() -> None:
     parser.add_argument("--substations", type=int, default=30)
     parser.add_argument("--noise", type=float, default=1, help="a factor on the rates of stalls and spikes")
     parser.add_argument("--failure", choices=("none", "process_kill", "host_kill", "pause"), default="none")
+    parser.add_argument("--failure-interval-ms", type=int, default=1500)
+    parser.add_argument("--delay-ms", type=float, nargs=2, default=[4.5, 11.5], help="the range of the paths' delays")
     parser.add_argument("--authority", help="the keys of an [authority] table, such as 'grant_margin_ms = 25'")
     options = parser.parse_args()
     with concurrent.futures.ThreadPoolExecutor(options.jobs) as executor:

@@ -86,6 +86,9 @@ CommandDispatcher::Role CommandDispatcher::get_role(Timestamp now) const {
 void CommandDispatcher::dispatch_decision(const ZoneConfig& zone, const Window& window, const Evidence& evidence,
                                           Timestamp evidence_at, Timestamp now) {
   OpenDecision& decision = open_decision(zone, window, evidence, evidence_at);
+  StaticVector<NodeId, kMaxTargetSubstations> substations;
+  std::ranges::transform(as_span(decision.targets), std::back_inserter(substations), &Target::substation);
+  authority_.on_decision(as_span(substations), now);
   const Role role = get_role(now);
   const Timestamp sent_at = transmit_decision(decision, role, now);
   decision.forwarded_tick = evidence.tick;

@@ -149,7 +149,11 @@ void Master::on_dropped_datagram(ByteSpan datagram, Timestamp received_at) {
 void Master::dispatch_substation_messages(ByteSpan datagram, const Envelope& envelope, std::size_t link_index) {
   std::optional<Epoch> reported_epoch;
   const auto on_frame_message = [&](const Frame& frame) {
-    frame_scheduler_.submit_frame(link_index, frame, envelope.received_at, detect_urgency(envelope.sender, frame));
+    const bool is_urgent = detect_urgency(envelope.sender, frame);
+    if (is_urgent) {
+      authority_.on_urgent_frame(envelope.sender, now_);
+    }
+    frame_scheduler_.submit_frame(link_index, frame, envelope.received_at, is_urgent);
     gap_detector_.on_frame(envelope, frame, now_);
     reported_epoch = frame.epoch;
     return true;
@@ -301,7 +305,6 @@ bool Master::on_relay_request(const RelayRequest& request) {
 
 void Master::on_decision(const ZoneConfig& zone, const Window& window, const Evidence& evidence,
                          Timestamp evidence_at) {
-  authority_.on_decision(now_);
   refusals_.on_decision(zone.id, evidence.tick);
   dispatcher_.dispatch_decision(zone, window, evidence, evidence_at, now_);
   trace_recorder_.request_trace(zone, window, evidence.tick + kTraceMargin);

@@ -61,8 +61,10 @@ class MasterAuthority {
   /// Keeps the watchdog from granting the next moments to the peer, or drops the epoch if it has already.
   /// A stall is a reason for that only if `is_area_disturbed`.
   void renew_watchdog_lease(Timestamp now, bool is_area_disturbed);
-  /// Called before a decision is first sent. The watchdog then revokes a stall soon, even on a noisy host.
-  void on_decision(Timestamp now);
+  /// Called for a frame that may lead to a decision. The watchdog's grant goes first to such senders.
+  void on_urgent_frame(NodeId substation, Timestamp now) { granter_.mark_urgent(substation, now); }
+  /// Called before a decision is first sent to `targets`. The watchdog then revokes a stall soon, even on a noisy host.
+  void on_decision(std::span<const NodeId> targets, Timestamp now);
   /// Called before a StagedDecision is sent. Returns false, and drops the epoch, if the watchdog has revoked it.
   [[nodiscard]] bool commit_until(Timestamp deadline);
   /// Called after each StagedDecision sent to `target`. Until `deadline`, witnesses apply the short failure timeout.
@@ -140,7 +142,7 @@ class MasterAuthority {
   Duration get_bid_interval() const;
   Duration compute_quorum_round_trip() const;
   /// See WatchdogPage::set_stall_threshold().
-  Duration get_stall_threshold(Timestamp now) const;
+  Duration get_stall_threshold() const;
   LeaseStatus get_lease_status(Timestamp now) const;
 
   // Defined in master_authority_peer.cpp.
@@ -151,6 +153,9 @@ class MasterAuthority {
   /// `drained_until` is the receive time of a substation's datagram, so a stall or cut of this master does not count.
   void detect_peer_silence(Timestamp drained_until);
   void review_watchdog_policy(Timestamp now);
+  /// Returns whether this master reaches `link` in time, and its peer does not.
+  bool is_lost_by_revocation(const SubstationLink& link, Timestamp now) const;
+  bool may_revoke_on_stall() const;
   /// Returns whether no quorum has answered for `bid_count` idle bid intervals plus the failure timeout.
   bool is_quorum_silent(Timestamp now, int bid_count) const;
   PeerGrantRequest make_peer_grant_request() const;
@@ -188,7 +193,11 @@ class MasterAuthority {
   RecentDelay peer_outbound_delay_;
   bool is_healthy_ = false;
   bool is_bidding_ = false;
+  bool is_peer_available_ = false;
+  /// The peer is available, and reaches each substation that this master reaches.
   bool can_peer_take_over_ = false;
+  /// The latest event was within Timers::deciding_until.
+  bool is_deciding_ = false;
   /// At its latest bid, this master was the holder and its peer could have taken over.
   bool was_replaceable_holder_ = false;
   bool is_peer_silent_ = true;
@@ -197,12 +206,15 @@ class MasterAuthority {
   Timestamp next_bid_at_;
   Timestamp epoch_reported_at_;
   Duration peer_delay_{};
+  /// By how much the peer's mean delay to the substations exceeds this master's.
+  Duration peer_extra_delay_{};
 
   struct Timers {
     Timestamp frames_arriving_until;
     Timestamp voting_since;
     Timestamp fit_at;
     Timestamp bid_sent_at;
+    /// Set only by a decision that the peer can deliver in this master's place.
     Timestamp deciding_until;
     Timestamp commanding_until;
     Timestamp peer_heard_until;

@@ -50,8 +50,15 @@ Duration MasterAuthority::compute_quorum_round_trip() const {
                                    [&](NodeId witness) { return -witness_links_.get_delay(witness); });
 }
 
-Duration MasterAuthority::get_stall_threshold(Timestamp now) const {
-  return now < timers_.deciding_until ? Duration{} : compute_timeout(stall_tail_.get_tail());
+Duration MasterAuthority::get_stall_threshold() const {
+  const AuthoritySettings& settings = area_.authority;
+  const Duration threshold = std::max(settings.grant_margin, settings.failure_timeout);
+  if (!is_deciding_) {
+    return std::max(threshold, compute_timeout(stall_tail_.get_tail()));
+  }
+  // The deadline of a nearer peer's decision is already running. That of a slower peer starts later.
+  const Duration timeout = std::max(settings.failure_timeout, settings.grant_margin - kMarginAboveTimeout);
+  return can_peer_take_over_ ? std::min(timeout + peer_extra_delay_, threshold) : threshold;
 }
 
 LeaseStatus MasterAuthority::get_lease_status(Timestamp now) const {

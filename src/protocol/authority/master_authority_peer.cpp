@@ -33,25 +33,35 @@ void MasterAuthority::on_datagram(Timestamp received_at, Timestamp now) {
 
 void MasterAuthority::renew_watchdog_lease(Timestamp now, bool is_area_disturbed) {
   is_area_disturbed_ = is_area_disturbed;
-  granter_.start_stall_timer(now, get_stall_threshold(now));
+  is_deciding_ = now < timers_.deciding_until;
+  granter_.start_stall_timer(now, get_stall_threshold());
   // With this length, the claims of successive bids overlap.
   const Timestamp until = now + std::min(2 * get_bid_interval(), Duration{area_.timing.command_deadline});
   std::ignore = commit_until(until + clock_uncertainty_.behind);
 }
 
-void MasterAuthority::on_decision(Timestamp now) {
-  timers_.deciding_until = now + kDecisionSendTime;
+void MasterAuthority::on_decision(std::span<const NodeId> targets, Timestamp now) {
+  bool is_any_target_lost = false;
+  for (const NodeId target : targets) {
+    granter_.mark_urgent(target, now);
+    const SubstationLink* link = substations_.find_link(target);
+    is_any_target_lost |= link != nullptr && is_lost_by_revocation(*link, now);
+  }
+  timers_.deciding_until = is_any_target_lost ? Timestamp{} : now + kDecisionSendTime;
   renew_watchdog_lease(now, /*is_area_disturbed=*/true);
 }
 
 bool MasterAuthority::commit_until(Timestamp deadline) {
-  if (granter_.extend_watchdog_lease({get_bid_epoch(), deadline}, is_latest_holder(),
-                                     is_area_disturbed_ && can_peer_take_over_ && !is_peer_silent_,
+  if (granter_.extend_watchdog_lease({get_bid_epoch(), deadline}, is_latest_holder(), may_revoke_on_stall(),
                                      clock_uncertainty_)) {
     return true;
   }
   retire_epoch();
   return false;
+}
+
+bool MasterAuthority::may_revoke_on_stall() const {
+  return is_area_disturbed_ && !is_peer_silent_ && (is_deciding_ ? is_peer_available_ : can_peer_take_over_);
 }
 
 void MasterAuthority::retire_epoch() {
@@ -67,20 +77,33 @@ void MasterAuthority::send_peer_probe(Timestamp now) {
 }
 
 void MasterAuthority::detect_peer_silence(Timestamp drained_until) {
-  is_peer_silent_ = drained_until > timers_.peer_probe_received_at + kPeerProbeTimeout;
+  is_peer_silent_ = drained_until > timers_.peer_probe_received_at + kPeerProbeTimeout + requested_timeout_;
   if (is_peer_silent_) {
     granter_.truncate_watchdog_grant(drained_until, clock_uncertainty_);
   }
 }
 
+bool MasterAuthority::is_lost_by_revocation(const SubstationLink& link, Timestamp now) const {
+  return link.peer_obstacle != CommandObstacle::none &&
+         link.find_obstacle(area_.timing, now) == CommandObstacle::none && link.has_margin(area_.timing, now);
+}
+
 void MasterAuthority::review_watchdog_policy(Timestamp now) {
-  const auto is_lost_by_revocation = [&](const SubstationLink& link) {
-    return link.peer_obstacle != CommandObstacle::none &&
-           link.find_obstacle(area_.timing, now) == CommandObstacle::none && link.has_margin(area_.timing, now);
+  is_peer_available_ = now < timers_.peer_answering_until && is_peer_healthy(now);
+  can_peer_take_over_ = is_peer_available_ && !is_peer_worse(now) &&
+                        std::ranges::none_of(substations_.get_links(), [&](const SubstationLink& link) {
+                          return is_lost_by_revocation(link, now);
+                        });
+  const auto get_peer_delay = [&](Duration Connectivity::*delay) {
+    return witness_links_.compute_max_value(
+        now, [&](const WitnessLink& link) { return link.answer.peer_bid.value_or(PeerBid{}).connectivity.*delay; });
   };
-  can_peer_take_over_ = now < timers_.peer_answering_until && is_peer_healthy(now) && !is_peer_worse(now) &&
-                        std::ranges::none_of(substations_.get_links(), is_lost_by_revocation);
-  Duration max_delay = peer_outbound_delay_.get_max_sample();
+  peer_extra_delay_ = std::max(get_peer_delay(&Connectivity::mean_delay) - connectivity_.mean_delay, Duration{});
+  // Most substations get only the grant's first step. It must cover each staged decision that the peer's own command,
+  // sent once the grant has reached the peer, would deliver too late.
+  const Duration peer_path = get_peer_delay(&Connectivity::max_delay);
+  const Duration last_staging_delay = peer_outbound_delay_.get_delay() + peer_path - area_.timing.command_deadline;
+  Duration max_delay = std::max(peer_outbound_delay_.get_max_sample(), last_staging_delay + peer_path);
   for (const SubstationLink& link : substations_.get_links()) {
     max_delay = std::max(max_delay, link.outbound_delay.get_max_sample());
   }

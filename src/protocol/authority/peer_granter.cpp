@@ -67,6 +67,12 @@ void PeerGranter::start_stall_timer(Timestamp now, Duration threshold) {
   }
 }
 
+void PeerGranter::mark_urgent(NodeId substation, Timestamp now) {
+  if (watchdog_page_ != nullptr) {
+    watchdog_page_->mark_urgent(substation, now);
+  }
+}
+
 void PeerGranter::truncate_watchdog_grant(Timestamp now, const ClockUncertainty& uncertainty) {
   if (now < revoked_until_) {
     const Timestamp grant_end = watchdog_page_->truncate_grant();

@@ -29,6 +29,8 @@ class PeerGranter {
   void set_grant_lead_time(Duration lead_time);
   /// See WatchdogPage::set_stall_threshold() and WatchdogPage::set_heartbeat_time().
   void start_stall_timer(Timestamp now, Duration threshold);
+  /// See WatchdogPage::mark_urgent().
+  void mark_urgent(NodeId substation, Timestamp now);
   /// If the watchdog's grant is running, limits it, and the abstention, to what the watchdog has granted so far.
   void truncate_watchdog_grant(Timestamp now, const ClockUncertainty& uncertainty);
   /// Starts or renews a grant, except in the quarantine. The caller must have abandoned its epoch.

@@ -13,7 +13,7 @@ constexpr Duration kStandbyPollInterval = 5ms;
 /// A longer time between two polls shows a stall of the host, which says nothing about the master.
 constexpr Duration kMaxPollGap = 6 * kPollInterval;
 /// After each revocation the area has no standby for kPeerGrantLength.
-constexpr Duration kMinStallRevocationInterval = 1s;
+constexpr Duration kMinStallRevocationInterval = 5 * kPeerGrantLength;
 /// Against a burst of loss.
 constexpr int kGrantCopyCount = 4;
 constexpr Duration kExtensionInterval = 1ms;
@@ -37,6 +37,7 @@ void Watchdog::revoke_watchdog_lease(const ClockReading& clock) {
     grant_ = {area_.id, watchdog_lease->epoch, from, from, HandoverCause::holder_silent};
     granted_since_ = std::max(from, clock.time);
     remaining_copy_count_ = kGrantCopyCount;
+    is_grant_broadcast_ = false;
     revoked_at_ = next_extension_at_ = clock.monotonic;
     next_stall_revocation_at_ = clock.monotonic + kMinStallRevocationInterval;
   }
@@ -68,12 +69,8 @@ Duration Watchdog::get_poll_interval() const {
 }
 
 Duration Watchdog::get_max_sleep() const {
-  const Duration progress_interval = std::min(kProgressPollInterval, get_stall_threshold() - stall_duration_);
+  const Duration progress_interval = std::min(kProgressPollInterval, page_.get_stall_threshold() - stall_duration_);
   return std::max(get_poll_interval(), has_progressed_ && !has_unsent_copies() ? progress_interval : Duration{});
-}
-
-Duration Watchdog::get_stall_threshold() const {
-  return std::max({area_.authority.grant_margin, area_.authority.failure_timeout, page_.get_stall_threshold()});
 }
 
 bool Watchdog::detect_stall(const ClockReading& clock) {
@@ -89,17 +86,29 @@ bool Watchdog::detect_stall(const ClockReading& clock) {
   } else {
     stall_duration_ += poll_gap;
   }
-  return stall_duration_ >= get_stall_threshold() && page_.may_revoke_on_stall() &&
+  return stall_duration_ >= page_.get_stall_threshold() && page_.may_revoke_on_stall() &&
          clock.monotonic >= next_stall_revocation_at_;
 }
 
 void Watchdog::send_grant(Timestamp now) {
+  now = send_to_substations(now, /*is_urgent=*/true);
   send_tagged_peer_grant(area_, grant_, authenticator_, sender_, now);
+  if (!std::exchange(is_grant_broadcast_, true)) {
+    send_to_substations(now, /*is_urgent=*/false);
+  }
+}
+
+Timestamp Watchdog::send_to_substations(Timestamp now, bool is_urgent) {
+  // The grant can start one deadline after the master's last event.
+  const Timestamp urgent_since = grant_.from - 2 * area_.timing.command_deadline;
   // The last substations are the farthest from the masters, and have the least slack.
   const auto substations = boost::join(area_.substations, area_.tie_substations);
   for (const NodeId substation : boost::adaptors::reverse(substations)) {
-    now = sender_.send_message(substation, grant_, now);
+    if ((page_.get_urgent_time(substation) >= urgent_since) == is_urgent) {
+      now = sender_.send_message(substation, grant_, now);
+    }
   }
+  return now;
 }
 
 }  // namespace wabp

@@ -21,11 +21,12 @@ class Watchdog {
 
  private:
   bool detect_stall(const ClockReading& clock);
-  Duration get_stall_threshold() const;
   void revoke_watchdog_lease(const ClockReading& clock);
   /// Returns whether `grant_` is to be sent now.
   bool update_grant(Duration monotonic_now, bool has_master_ended);
+  /// Only the peer and the urgent substations get each copy and extension: a burst to all would delay theirs.
   void send_grant(Timestamp now);
+  Timestamp send_to_substations(Timestamp now, bool is_urgent);
 
   const AreaConfig& area_;
   WatchdogPage& page_;
@@ -43,6 +44,8 @@ class Watchdog {
   /// The later of the revocation and the start of `grant_`.
   Timestamp granted_since_;
   PeerGrant grant_;
+  /// Every substation has been sent `grant_` or an earlier step of it.
+  bool is_grant_broadcast_ = false;
   /// Counts the copies of the grant that has its full length.
   int remaining_copy_count_ = 0;
 };

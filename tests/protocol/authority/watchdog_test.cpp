@@ -52,7 +52,8 @@ TEST(WatchdogPageTest, TruncationCoversEveryExtensionThatSucceededInARace) {
 /// One watchdog whose master the test plays.
 class WatchdogPolicy : public testing::Test, protected MessageSender {
  protected:
-  Timestamp send_message(NodeId /*destination*/, const Message& message, Timestamp time) override {
+  Timestamp send_message(NodeId destination, const Message& message, Timestamp time) override {
+    destinations.push_back(to_underlying(destination));
     last_grant = std::get<PeerGrant>(message);
     return time;
   }
@@ -78,14 +79,15 @@ class WatchdogPolicy : public testing::Test, protected MessageSender {
   Watchdog watchdog{area, page, authenticator, *this};
   Timestamp now{1000s};
   std::optional<PeerGrant> last_grant;
+  std::vector<int> destinations;
 };
 
-TEST_F(WatchdogPolicy, RevokesOnAStallOverTheGrantMarginAtMostOnceASecond) {
+TEST_F(WatchdogPolicy, RevokesOnAStallOverTheGrantMarginAtMostFiveTimesASecond) {
   commit_epoch();
   EXPECT_FALSE(poll_for(3ms));
   EXPECT_TRUE(poll_for(2ms));
   commit_epoch();
-  EXPECT_FALSE(poll_for(990ms));
+  EXPECT_FALSE(poll_for(190ms));
   EXPECT_TRUE(poll_for(20ms));
   commit_epoch();
   EXPECT_TRUE(poll_for(250us, true));
@@ -152,6 +154,25 @@ TEST_F(WatchdogPolicy, ExtendsNoTruncatedGrantButGrantsAfterTheNextRevocation) {
   EXPECT_EQ(last_grant->until, last_grant->from + kPeerGrantLength);
 }
 
+TEST_F(WatchdogPolicy, SendsFirstAndRepeatedlyOnlyToUrgentSubstations) {
+  area.substations = {NodeId{3}, NodeId{4}, NodeId{5}};
+  page.mark_urgent(NodeId{3}, now - 1ms);
+  page.mark_urgent(NodeId{4}, now - 100ms);
+  commit_epoch();
+  ASSERT_TRUE(poll_for(50ms, true));
+  EXPECT_EQ(destinations, (std::vector{3, 2, 5, 4, 3, 2, 3, 2, 3, 2}));
+
+  now += 1s;
+  destinations.clear();
+  page.set_grant_lead_time(10ms);
+  page.mark_urgent(NodeId{5}, now);
+  commit_epoch();
+  ASSERT_TRUE(poll_for(50ms));
+  EXPECT_EQ(destinations.front(), 5);
+  EXPECT_GT(std::ranges::count(destinations, 5), 30);
+  EXPECT_EQ(std::ranges::count(destinations, 3), 1);
+}
+
 /// On paths of 9 ms, no handover through the witnesses meets the deadline.
 class WatchdogHandover : public AreaFixture {
  protected:
@@ -159,6 +180,11 @@ class WatchdogHandover : public AreaFixture {
     area.set_paths(area.get_nodes(), area.get_nodes(), {9ms});
     area.enable_watchdogs();
     AreaFixture::SetUp();
+  }
+
+  void stall_in_decision(std::size_t master, std::size_t target, Duration duration) {
+    area.get_master(master).on_decision(std::array{static_cast<NodeId>(target)}, area.get_time());
+    area.pause_node(master, duration);
   }
 };
 
@@ -197,11 +223,51 @@ TEST_F(WatchdogHandover, NoisyHolderIsRevokedOnlyWhenItStallsInADecision) {
   area.run_for(13ms);
   EXPECT_EQ(measure_vacancy(200ms), Duration{});
   ASSERT_EQ(area.find_holder(), kSecondary);
-  area.get_master(kSecondary).on_decision(area.get_time());
-  area.pause_node(kSecondary, 12ms);
+  stall_in_decision(kSecondary, kTarget, 12ms);
   EXPECT_TRUE(area.run_decision(kTarget));
   EXPECT_EQ(measure_vacancy(200ms), Duration{});
   EXPECT_EQ(area.find_holder(), kPrimary);
+}
+
+TEST_F(WatchdogHandover, StallInADecisionCostsItUnderTwoMilliseconds) {
+  stall_in_decision(kPrimary, kTarget, 50ms);
+  EXPECT_LT(area.run_decision(kTarget).value(), 11ms);
+}
+
+TEST_F(WatchdogHandover, BriefStallInADecisionMovesNoAuthorityToASlowerPeer) {
+  area.set_both_directions({kPrimary}, area.get_nodes(), {5ms});
+  area.run_for(1s);
+  stall_in_decision(kPrimary, kTarget, 2ms);
+  area.run_for(100ms);
+  EXPECT_EQ(count_handovers(), 0);
+}
+
+TEST_F(WatchdogHandover, StallInADecisionIsRevokedUnlessThePeerLacksATarget) {
+  area.set_both_directions({kSecondary}, {kTarget - 1}, kCutPath);
+  area.run_for(1s);
+  stall_in_decision(kPrimary, kTarget - 1, 4ms);
+  area.run_for(100ms);
+  EXPECT_EQ(count_handovers(), 0);
+  stall_in_decision(kPrimary, kTarget, 50ms);
+  EXPECT_LT(area.run_decision(kTarget).value(), 13ms);
+}
+
+TEST_F(WatchdogHandover, FirstStepOfTheGrantCoversASlowPeersDecision) {
+  area.set_both_directions({kPrimary}, area.get_nodes(), {3ms});
+  area.set_both_directions({kSecondary}, area.get_nodes(), {12ms});
+  area.run_for(1s);
+  area.pause_node(kPrimary, 100ms);
+  area.run_for(6ms);
+  EXPECT_EQ(area.run_decision(kTarget), 12ms);
+}
+
+TEST_F(WatchdogHandover, NoisyHolderIsRevokedAlthoughProbesOfThePeerAreLate) {
+  area.set_both_directions({kPrimary, kSecondary}, area.get_nodes(), {6ms, 4ms});
+  area.run_for(3s);
+  area.set_paths({kSecondary}, {kPrimary}, kCutPath);
+  area.run_for(14ms);
+  stall_in_decision(kPrimary, kTarget, 50ms);
+  EXPECT_TRUE(area.run_decision(kTarget));
 }
 
 TEST_F(WatchdogHandover, LoneHolderKeepsItsEpochThroughAStall) {
