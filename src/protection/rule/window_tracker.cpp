@@ -331,7 +331,9 @@ void WindowTracker::on_gap(Tick previous_tick, Tick tick, const TerminalRecord& 
   }
   last_trip_start_ = window.start;
   first_trip_tick_ = tick;
-  if (candidate_ && !has_candidate_ended()) {
+  // A window that had closed by `tick` may be that of an earlier fault, so it replaces no candidate.
+  const bool is_window_open = tick < get_window_close_time(window, zone_.settings, timing_);
+  if (candidate_ && is_window_open && !has_candidate_ended()) {
     candidate_.reset();
   }
   const ZoneRecords records = summary.get_records();
@@ -345,8 +347,7 @@ void WindowTracker::on_gap(Tick previous_tick, Tick tick, const TerminalRecord& 
     return window;
   }
   if (!candidate_) {
-    // A window that had closed by `tick` may be that of an earlier fault.
-    const Tick start = tick < get_window_close_time(window, zone_.settings, timing_) ? window.start : tick;
+    const Tick start = is_window_open ? window.start : tick;
     candidate_ = Candidate{
         {{zone_.id, window.stage, start}, *obstacle, find_deficient_substations(records)}, tick, tick, received_at};
   }

@@ -1,7 +1,6 @@
 #include <gtest/gtest.h>
 
 #include "protection/closed_loop/harness/failure_sweep.hpp"
-#include "support/expected_failure.hpp"
 
 // Each case tripped a healthy zone under an earlier form of the two-core rule; see journal/two-core-rule.md.
 
@@ -70,8 +69,7 @@ TEST(TwoCoreSecurityTest, ReportsALineFaultThatBeginsDuringABoltedFaultOfItsBus)
   SweepOptions waveforms{.first_case = 9601971, .case_count = 1};
   waveforms.has_coincident_cases = waveforms.has_fourier_filter = waveforms.has_dc_offset = true;
   SweepResult result = run_failure_sweep(waveforms);
-  expect_known_failure("the third of three overlapping faults can have no row",
-                       [&] { EXPECT_EQ(result.counts[SweepFinding::unreported_fault], 0) << result.details; });
+  EXPECT_EQ(result.counts[SweepFinding::unreported_fault], 0) << result.details;
 }
 
 TEST(TwoCoreSecurityTest, CopiesNoDirectionFromAnOpenCore) {
