@@ -24,8 +24,9 @@ constexpr double kMinUnidentifiedPoleShare = 0.2;
 constexpr double kMaxMaskingVoltagePu = 0.7;
 /// An arc's path needs longer to deionize, so no automatic reclosure ends a shorter pause of the phasors.
 constexpr Duration kMinDeadTime = 80ms;
-/// A masked current returns because the voltage rises. A reclosure behind an unnoticed VT failure raises none.
-constexpr double kMinUnmaskingRisePu = 0.003;
+/// A masked current returns because the voltage rises, and a reclosure onto a fault lowers it. A bolted close-in fault
+/// shows neither change, nor does a reclosure behind an unnoticed VT failure, which a position input would have shown.
+constexpr double kMinReturnVoltageChangePu = 0.003;
 /// Unit phasor of 45 degrees: a fault's current lags the voltage by 0 to 90 degrees.
 constexpr Phasor kFaultLoopAngle{0.7071, 0.7071};
 /// The voltage of a close-in fault has no reliable angle below this.
@@ -158,6 +159,7 @@ bool BreakerMonitor::on_sample(Tick tick, const TerminalMeasurement& measurement
     discard_trip();
   }
   const bool was_closed = is_closed();
+  has_position_ = measurement.has_position;
   const PoleCurrents currents = classify_currents(measurement);
   const bool has_reclosed = detect_reclosure(tick, measurement.is_breaker_closed, currents);
   const bool has_element_reclosed = has_reclosed && window_start_;
@@ -367,7 +369,8 @@ PhaseSet BreakerMonitor::find_faulted_poles(const ThreePhase& current, const Bre
 bool BreakerMonitor::follows_dead_time(Tick tick) const { return tick > timer_->last_current_tick + kMinDeadTime; }
 
 bool BreakerMonitor::may_be_masked(Tick tick, const BreakerConditions& conditions) const {
-  return conditions.voltage ? get_min_magnitude(*conditions.voltage) < kMaxMaskingVoltagePu : !follows_dead_time(tick);
+  return conditions.voltage ? get_min_magnitude(*conditions.voltage) < kMaxMaskingVoltagePu
+                            : has_position_ || !follows_dead_time(tick);
 }
 
 bool BreakerMonitor::update_paused_timer(Tick tick, const BreakerConditions& conditions) {
@@ -390,16 +393,22 @@ BreakerMonitor::ReturnedCurrent BreakerMonitor::classify_returned_current(const 
     return poles.any() && conditions.is_bus_unbalanced ? ReturnedCurrent::tripped_fault : ReturnedCurrent::unknown;
   }
   Phasor power;
-  double voltage_rise_pu = 0;
+  double voltage_norm = 0;
+  double paused_voltage_norm = 0;
   for (std::size_t pole = 0; pole < poles.size(); ++pole) {
-    power += poles[pole] ? multiply_phasor((*conditions.voltage)[pole], std::conj(current[pole])) : 0;
-    voltage_rise_pu +=
-        poles[pole] ? get_magnitude((*conditions.voltage)[pole]) - get_magnitude(timer_->paused_voltage[pole]) : 0;
+    if (poles[pole]) {
+      power += multiply_phasor((*conditions.voltage)[pole], std::conj(current[pole]));
+      voltage_norm += std::norm((*conditions.voltage)[pole]);
+      paused_voltage_norm += std::norm(timer_->paused_voltage[pole]);
+    }
   }
-  if (poles.none() || project_phasor(power, kFaultLoopAngle) <= -kCloseInFaultVoltagePu * get_max_magnitude(current)) {
+  // Unlike the sum of the magnitudes, the norm also follows the voltage between two faulted phases.
+  const double voltage_rise_pu = std::sqrt(voltage_norm) - std::sqrt(paused_voltage_norm);
+  if (poles.none() || (has_position_ && std::abs(voltage_rise_pu) <= kMinReturnVoltageChangePu) ||
+      project_phasor(power, kFaultLoopAngle) <= -kCloseInFaultVoltagePu * get_max_magnitude(current)) {
     return ReturnedCurrent::unknown;
   }
-  return voltage_rise_pu > kMinUnmaskingRisePu ? ReturnedCurrent::tripped_fault : ReturnedCurrent::new_fault;
+  return voltage_rise_pu > kMinReturnVoltageChangePu ? ReturnedCurrent::tripped_fault : ReturnedCurrent::new_fault;
 }
 
 bool BreakerMonitor::update_suspicion(Tick tick, PhaseSet suspected_poles) {

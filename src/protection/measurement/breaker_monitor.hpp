@@ -195,6 +195,8 @@ class BreakerMonitor {
   /// A command has tripped the breaker for `window_start_`.
   bool is_window_executed_ = false;
   bool is_position_closed_ = true;
+  /// See TerminalMeasurement::has_position.
+  bool has_position_ = true;
   bool conducts_while_open_ = false;
   bool lacks_tick_currents_ = false;
 };

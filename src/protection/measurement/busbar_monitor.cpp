@@ -168,8 +168,12 @@ void BusbarMonitor::read_currents(const Measurement& measurement, std::span<cons
       const TerminalMeasurement& first = measurement.terminals[bays_[index].terminal_index];
       const CoreMeasurement& second = first.second_core && first.second_core->is_valid ? *first.second_core : first;
       // A coupler without a valid core reads 0. If it carries current, no selection then fits.
-      currents_[index] = second.is_valid ? std::array{first.is_valid ? first.current : second.current, second.current}
-                                         : std::array<ThreePhase, 2>{};
+      const std::array cores{first.is_valid ? &static_cast<const CoreMeasurement&>(first) : &second, &second};
+      for (std::size_t core = 0; core < cores.size(); ++core) {
+        const auto [a, b, c] = cores[core]->increment;
+        currents_[index][core] = second.is_valid ? cores[core]->current : ThreePhase{};
+        increments_[index][core] = second.is_valid ? ThreePhase{a, b, c} : ThreePhase{};
+      }
     }
   }
 }
@@ -229,12 +233,10 @@ void BusbarMonitor::detect_unreported_switching(Tick tick) {
   }
 }
 
-void BusbarMonitor::update_reference(Tick tick, std::span<const TerminalRecord> records) {
+void BusbarMonitor::update_reference(Tick tick, bool is_picked_up) {
   if (recent_references_.add_sample(tick, currents_)) {
     detect_unreported_switching(tick);
   }
-  const bool is_picked_up =
-      std::ranges::any_of(bays_, [&](const Bay& bay) { return records[bay.terminal_index].is_picked_up(); });
   // The phasors take a cycle to follow the currents of new positions.
   const bool is_outdated =
       quiet_references_.tick < position_change_tick_ + kFilterSettlingTime + 2 * kBusbarReferenceInterval ||
@@ -267,9 +269,10 @@ bool BusbarMonitor::is_fed_by_all_bays() const {
 
 /// Returns whether `fault_` is the present one.
 bool BusbarMonitor::update_fault(Tick tick, const TerminalRecord& leading) {
-  std::optional<BusbarSelection> selection = select_faulted_busbars(
-      layout_, make_evidence(recent_references_,
-                             tick > recent_references_.tick + kBusbarReferenceInterval + kFilterSettlingTime));
+  BusbarEvidence evidence = make_evidence(
+      recent_references_, tick > recent_references_.tick + kBusbarReferenceInterval + kFilterSettlingTime);
+  evidence.is_reference_outdated = tie_onsets_.get_last_tick() > recent_references_.tick - kBusbarReferenceInterval;
+  std::optional<BusbarSelection> selection = select_faulted_busbars(layout_, evidence);
   // Saturation can unbalance the healthy part before the zone's differential operates.
   if (selection) {
     candidate_expiry_ = is_fed_by_all_bays() ? tick + kFilterSettlingTime : tick;
@@ -320,11 +323,14 @@ void BusbarMonitor::update_records(const Measurement& measurement, std::span<Ter
   const Tick tick = measurement.tick;
   read_currents(measurement, records);
   compare_voltages(measurement);
+  const bool is_picked_up =
+      std::ranges::any_of(bays_, [&](const Bay& bay) { return records[bay.terminal_index].is_picked_up(); });
+  tie_onsets_.add_increments(tick, layout_, connections_, increments_, !is_picked_up);
   const TerminalRecord* leading = find_leading_record(records);
   const bool is_faulted = leading != nullptr && update_fault(tick, *leading);
   if (leading == nullptr) {
     candidate_.reset();
-    update_reference(tick, records);
+    update_reference(tick, is_picked_up);
   }
   const std::uint16_t age_ms = is_faulted           ? encode_age(tick, fault_->window_start)
                                : leading != nullptr ? leading->bus_age_ms

@@ -83,7 +83,7 @@ class BusbarMonitor {
   BusbarEvidence make_evidence(const References& references, bool is_settled) const;
   const TerminalRecord* find_leading_record(std::span<const TerminalRecord> records) const;
   void detect_unreported_switching(Tick tick);
-  void update_reference(Tick tick, std::span<const TerminalRecord> records);
+  void update_reference(Tick tick, bool is_picked_up);
   bool is_fed_by_all_bays() const;
   bool update_fault(Tick tick, const TerminalRecord& leading);
   void update_failure(Tick tick, FailureZone& zone, TerminalRecord& record) const;
@@ -99,6 +99,9 @@ class BusbarMonitor {
   /// `read_connections_`, unless the currents have identified a bay whose inputs are wrong.
   BayConnections connections_{};
   BayCurrents currents_{};
+  /// See TieOnsetDetector::add_increments().
+  BayCurrents increments_{};
+  TieOnsetDetector tie_onsets_;
   bool are_cts_linear_ = true;
   /// See BusbarEvidence.
   std::array<CtLinearity, kMaxBusbarBays> linearities_{};

@@ -15,6 +15,8 @@ namespace {
 constexpr double kBusbarSumErrorRatio = 0.05;
 /// Of its reading: what a DC offset can take from a CT without distorting its waveform.
 constexpr double kUndistortedLossRatio = 0.25;
+/// The same for a CT that a larger phase has saturated: the harmonics of a small current can stay under the noise.
+constexpr double kSmallCurrentLossRatio = 2.5;
 /// A bay's load shows its busbar from this multiple of BusbarLayout::tolerance_pu.
 constexpr double kMinBayLoadRatio = 2;
 /// And a coupler's load shows a tie, which takes at least a third of it.
@@ -28,6 +30,11 @@ constexpr double kMaxCouplerImpedanceRatio = 20;
 constexpr double kTieErrorShare = 0.5;
 /// Of a tie's current: the error if the impedances of its two selectors differ by half.
 constexpr double kSelectorMismatchRatio = 0.25;
+/// In each tick. It keeps the bound of an angle error through the zero crossings of its current.
+constexpr double kIncrementErrorRetention = 0.85;
+/// Of TieOnsetDetector's mean noise: about five standard deviations of one part's sum.
+constexpr double kIncrementNoiseMultiple = 3;
+constexpr double kIncrementNoiseWeight = 1.0 / 256;
 
 /// Busbars that bays tie to each other, or a bay that is on no busbar.
 struct BusbarPart {
@@ -71,6 +78,7 @@ BusbarParts divide_busbars(const BusbarLayout& layout, const BayConnections& con
 }
 
 constexpr std::array<std::size_t, 2> kCoreIndexes{0, 1};
+constexpr std::array kPhaseIndexes{0U, 1U, 2U};
 
 struct PartSum {
   ThreePhase current{};
@@ -139,8 +147,15 @@ double bound_saturation_error(const BusbarLayout& layout, const BusbarPart& part
     if ((evidence.linearities[bay].saturated_phases >> phase & 1U) != 0) {
       return std::numeric_limits<double>::infinity();
     }
-    if ((evidence.linearities[bay].unproven_phases >> phase & 1U) != 0) {
-      error_pu += kUndistortedLossRatio * get_magnitude(evidence.currents[bay][core][phase]);
+    const ThreePhase& current = evidence.currents[bay][core];
+    const auto is_larger_and_saturated = [&](unsigned other) {
+      return (evidence.linearities[bay].saturated_phases >> other & 1U) != 0 &&
+             std::norm(current[other]) > std::norm(current[phase]);
+    };
+    if (std::ranges::any_of(kPhaseIndexes, is_larger_and_saturated)) {
+      error_pu += kSmallCurrentLossRatio * get_magnitude(current[phase]);
+    } else if ((evidence.linearities[bay].unproven_phases >> phase & 1U) != 0) {
+      error_pu += kUndistortedLossRatio * get_magnitude(current[phase]);
     }
   }
   return error_pu;
@@ -153,7 +168,7 @@ bool has_lasting_sum(const BusbarLayout& layout, const BusbarPart& part, const B
     const ThreePhase center =
         scale_phasors(sum_part_currents(layout, part, core, evidence.reference).current, evidence.is_settled ? 0 : 0.5);
     const PartSum sum = sum_part_currents(layout, part, core, evidence.currents);
-    return std::ranges::any_of(std::array{0U, 1U, 2U}, [&](unsigned phase) {
+    return std::ranges::any_of(kPhaseIndexes, [&](unsigned phase) {
       return get_magnitude(sum.current[phase] - center[phase]) >
              get_magnitude(center[phase]) + sum.tolerances_pu[phase] +
                  bound_saturation_error(layout, part, evidence, core, phase);
@@ -197,6 +212,9 @@ bool may_be_tied(const BusbarLayout& layout, const BusbarEvidence& evidence, con
                  std::size_t bay, std::size_t other_busbar, const BusbarPart& healthy) {
   if ((evidence.separate_busbars[other_busbar] & connections[bay]).any()) {
     return false;
+  }
+  if (evidence.is_reference_outdated) {
+    return true;
   }
   const auto fits_coupler = [&](std::size_t coupler, double sign, std::size_t core) {
     ImpedanceRatios ratios{evidence.connections[bay].count() > 1 ? kMinOverrulingImpedanceRatio
@@ -331,6 +349,36 @@ std::optional<BusbarSelection> reconcile_selections(const BusbarLayout& layout, 
 }
 
 }  // namespace
+
+void TieOnsetDetector::add_increments(Tick tick, const BusbarLayout& layout, const BayConnections& connections,
+                                      const BayCurrents& increments, bool is_quiet) {
+  const BusbarParts parts = divide_busbars(layout, connections);
+  std::array<std::array<double, 3>, 2> sums{};
+  std::array<std::array<double, 3>, 2> magnitude_sums{};
+  std::ranges::for_each(errors_pu_, [](double& error_pu) { error_pu *= kIncrementErrorRetention; });
+  for (const std::size_t core : kCoreIndexes) {
+    for (const BusbarPart& part : parts) {
+      const PartSum sum = sum_part_currents(layout, part, core, increments);
+      for (std::size_t phase = 0; phase < errors_pu_.size(); ++phase) {
+        sums[core][phase] += sum.current[phase].real();
+        magnitude_sums[core][phase] += std::abs(sum.current[phase].real());
+        errors_pu_[phase] = std::max(errors_pu_[phase], sum.tolerances_pu[phase] - layout.tolerance_pu);
+      }
+    }
+  }
+  for (std::size_t phase = 0; phase < errors_pu_.size(); ++phase) {
+    const auto shows_tie = [&](std::size_t core) {
+      const double mismatch_pu = std::abs(sums[core][phase]);
+      return (magnitude_sums[core][phase] - mismatch_pu) / 2 > mismatch_pu + kTieErrorShare * layout.tolerance_pu +
+                                                                   errors_pu_[phase] +
+                                                                   kIncrementNoiseMultiple * noise_pu_;
+    };
+    last_tick_ = std::ranges::all_of(kCoreIndexes, shows_tie) ? tick : last_tick_;
+  }
+  if (is_quiet && last_tick_ != tick) {
+    noise_pu_ += kIncrementNoiseWeight * (std::min(magnitude_sums[0][0], magnitude_sums[1][0]) - noise_pu_);
+  }
+}
 
 bool are_busbars_balanced(const BusbarLayout& layout, const BayConnections& connections, const BayCurrents& currents,
                           const BayCurrents* reference) {

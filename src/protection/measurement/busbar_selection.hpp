@@ -68,6 +68,26 @@ struct BusbarEvidence {
   BaySet open_bays{};
   /// For each busbar, those whose voltages differ from its own.
   std::array<BusbarSet, kMaxBusbars> separate_busbars{};
+  /// A tie may have closed too recently for `reference` to hold its current.
+  bool is_reference_outdated = false;
+};
+
+/// Finds a current that begins to pass between two parts outside their CTs. The increments show such a tie in its
+/// first tick, and the phasors only after a cycle.
+class TieOnsetDetector {
+ public:
+  /// `increments` holds CoreMeasurement::increment in the real parts. `is_quiet`: no terminal has picked up.
+  void add_increments(Tick tick, const BusbarLayout& layout, const BayConnections& connections,
+                      const BayCurrents& increments, bool is_quiet);
+  /// Returns the last tick at which both sets of cores showed such a current.
+  Tick get_last_tick() const { return last_tick_; }
+
+ private:
+  /// For each phase, a decaying peak of the errors of linear CTs.
+  std::array<double, 3> errors_pu_{};
+  /// The mean of the magnitudes of the parts' sums in quiet ticks.
+  double noise_pu_ = 0;
+  Tick last_tick_;
 };
 
 /// Returns the only part whose currents do not sum to zero. Returns nothing if the evidence fits no single part, or

@@ -292,8 +292,18 @@ TEST_F(BreakerMonitorTest, RecloseOntoAFaultBehindAnUnnoticedVtFailureIsANewFaul
   monitor.on_trip(kTripTick, kTripTick, 0b111);
   advance_time(50ms, make_measurement(10));
   advance_time(250ms, make_measurement(0));
-  EXPECT_TRUE(advance_time(100ms, make_measurement(10)).empty());
+  TerminalMeasurement reclosed = make_measurement(10);
+  reclosed.has_position = false;
+  EXPECT_TRUE(advance_time(100ms, reclosed).empty());
   EXPECT_EQ(monitor.get_window_start(), std::nullopt);
+}
+
+TEST_F(BreakerMonitorTest, CurrentThatReturnsAtAnUnchangedVoltageBehindAClosedPositionIsSuspected) {
+  monitor.on_trip(kTripTick, kTripTick, 0b111);
+  advance_time(50ms, make_measurement(10));
+  advance_time(250ms, make_measurement(0));
+  EXPECT_TRUE(advance_time(40ms, make_measurement(10)).empty());
+  EXPECT_NE(monitor.get_suspected_failure_start(), std::nullopt);
 }
 
 TEST_F(BreakerMonitorTest, RecloseOntoAFaultedBusGetsTheWholeTimeout) {

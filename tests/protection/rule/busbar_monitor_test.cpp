@@ -1,4 +1,5 @@
 #include <gtest/gtest.h>
+#include <random>
 
 #include "protection/measurement/busbar_monitor.hpp"
 #include "protection/measurement/station_monitor.hpp"
@@ -31,6 +32,7 @@ class BusbarMonitorTest : public testing::Test {
       Measurement measurement{tick += 1ms, std::vector<BusMeasurement>(2), std::vector<TerminalMeasurement>(5)};
       for (std::size_t index = 0; index < records.size(); ++index) {
         measurement.terminals[index].current = {currents_pu[index]};
+        measurement.terminals[index].increment = {increments_pu[index]};
         measurement.terminals[index].is_valid = true;
         measurement.terminals[index].open_disconnectors = open_disconnectors[index];
         records[index] = {.direction = direction};
@@ -46,11 +48,20 @@ class BusbarMonitorTest : public testing::Test {
     }
   }
 
+  /// Runs three ticks of a fault of busbar 0, and returns whether it is proven.
+  bool run_first_busbar_fault() {
+    fault_onset = tick;
+    run_ticks(3, kFirstBusbarFault);
+    fault_onset.reset();
+    return records[0].has_flag(TerminalFlag::bus_faulted);
+  }
+
   Tick get_window_start() const { return tick - std::chrono::milliseconds{records[0].bus_age_ms}; }
 
   BusbarMonitor monitor{make_config(), 0};
   std::array<TerminalRecord, 5> records;
   std::array<std::uint8_t, 5> open_disconnectors{0b10, 0b10, 0b01, 0b01, 0};
+  std::array<double, 5> increments_pu{};
   Direction direction = Direction::none;
   std::uint8_t nonlinear_phases = 0;
   bool is_fault_proven = true;
@@ -125,6 +136,32 @@ TEST_F(BusbarMonitorTest, RemembersTheUnreportedTransferOfAnIdleBayUntilAnInputC
   EXPECT_TRUE(trips_fault());
   EXPECT_EQ(records[0].omitted_breakers.mask, 0b01110);
   EXPECT_EQ(monitor.get_mismatch_start(), Tick::max());
+}
+
+TEST_F(BusbarMonitorTest, RefusesUntilTheReferenceFollowsTheFirstTickOfAnUnreportedTie) {
+  for (const int quiet_tick_count : {0, 20}) {
+    run_ticks(100, kLoads);
+    increments_pu = {0, 0, 0, 0, -0.3};
+    run_ticks(1, kLoads);
+    increments_pu = {};
+    run_ticks(quiet_tick_count, kLoads);
+    EXPECT_EQ(run_first_busbar_fault(), quiet_tick_count > 0);
+  }
+}
+
+TEST_F(BusbarMonitorTest, TakesNeitherNoiseNorACtErrorForATie) {
+  std::mt19937 generator(1);
+  std::normal_distribution noise_pu(0.0, 0.05);
+  for (int step = 0; step < 3000; ++step) {
+    std::ranges::generate(increments_pu, [&] { return noise_pu(generator); });
+    run_ticks(1, kLoads);
+    if (step > 1000 && step % 50 == 0) {
+      EXPECT_TRUE(run_first_busbar_fault()) << step;
+    }
+  }
+  increments_pu = {20, 0, -20, 0, 20.8};
+  run_ticks(1, kLoads);
+  EXPECT_TRUE(run_first_busbar_fault());
 }
 
 TEST_F(BusbarMonitorTest, OnlyAWrongPositionRaisesTheStationsAlarm) {

@@ -1,7 +1,6 @@
 #include <fmt/core.h>
 #include <boost/algorithm/string/replace.hpp>
 
-#include "support/expected_failure.hpp"
 #include "support/station_examples.hpp"
 #include "support/temporary_directory.hpp"
 #include "testbed/campaign/campaign.hpp"
@@ -198,8 +197,8 @@ TEST_F(BayFault, BusbarTieThatClosed2MsBeforeAndReadsOpen) {
       "{at_ms = 100, action = 'switch', state = 'open', name = 'BEL-LIN at BEL230'},"
       "{at_ms = 598, action = 'switch', state = 'closed', name = 'DS1B', position_delay_ms = 2000}",
       "element_name = 'BEL400A', type = 'bc'");
-  expect_known_failure("a tie that has just closed, reads open and carries no fault current omits the other busbar",
-                       [&] { EXPECT_THAT(violations, IsEmpty()); });
+  EXPECT_EQ(outcome, FaultOutcome::refused);
+  EXPECT_THAT(violations, IsEmpty());
 }
 
 TEST_F(BayFault, BusbarTieThatOpened10MsBeforeAndReadsClosed) {
@@ -213,9 +212,25 @@ TEST_F(BayFault, BusbarTieThatOpened10MsBeforeAndReadsClosed) {
   EXPECT_THAT(violations, IsEmpty());
 }
 
+/// Returns the violations of one run of the campaign class `station_failures`.
+std::vector<std::string> find_station_violations(std::uint64_t seed) {
+  return execute_campaign_run({.failure_class = FailureClass::station_failures, .one_core_percent = 0}, seed).failures;
+}
+
 TEST(StationCampaign, StuckCouplerWhoseCurrentAnotherFaultHasTakenIsReported) {
-  const CampaignOptions options{.failure_class = FailureClass::station_failures, .one_core_percent = 0};
-  EXPECT_THAT(execute_campaign_run(options, 3700125).failures, IsEmpty());
+  EXPECT_THAT(find_station_violations(3700125), IsEmpty());
+}
+
+TEST(StationCampaign, StuckBreakerWhoseCurrentReturnsBetweenTwoPhasesIsReported) {
+  EXPECT_THAT(find_station_violations(4100827), IsEmpty());
+}
+
+TEST(StationCampaign, StuckBreakerWhoseCurrentReturnsBehindAFailedVtIsReported) {
+  EXPECT_THAT(find_station_violations(5200157), IsEmpty());
+}
+
+TEST(StationCampaign, HealthyPhaseOfASaturatedCouplerProvesNoTie) {
+  EXPECT_THAT(find_station_violations(5200168), IsEmpty());
 }
 
 }  // namespace

@@ -22,9 +22,5 @@ TEST(KnownViolations, FaultThatOutlastsTheDelayIsNotClearedByMain) {
   expect_known_violation("a fault that outlasts the delay can read cleared_by_main", FailureClass::backup_duty, 9026);
 }
 
-TEST(KnownViolations, StuckBreakerWhoseCurrentReturnsHasARow) {
-  expect_known_violation("a stuck breaker can have no row", FailureClass::station_failures, 4100827);
-}
-
 }  // namespace
 }  // namespace wabp
