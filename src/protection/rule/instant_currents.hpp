@@ -58,7 +58,9 @@ class InstantCurrents {
   /// Returns the sum of the magnitudes of all terminals but the largest.
   std::int64_t get_minor_current() const { return magnitude_sum_ - get_largest(); }
   std::int64_t get_largest() const { return std::max(highest_, -lowest_); }
-  bool is_fed_by_all() const { return 100 * std::max(lowest_, -highest_) > kMinInfeedPercent * get_largest(); }
+  /// Returns the change that a terminal must exceed to count as an infeed.
+  std::int64_t get_min_infeed() const { return kMinInfeedPercent * get_largest() / 100; }
+  bool is_fed_by_all() const { return std::max(lowest_, -highest_) > get_min_infeed(); }
 
  private:
   /// Shares of the largest terminal's change.

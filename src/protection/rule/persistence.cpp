@@ -160,6 +160,18 @@ class RecentDifferential {
   std::array<std::int64_t, kPhaseCount> sustained_{};
 };
 
+/// Returns the part of the through current of `currents` that passes the CT of `record`, unless that CT feeds the
+/// differential. A saturated CT also loses its reference current, which is no change of the primary current.
+std::int64_t measure_through_current(const TerminalRecord& record, const InstantCurrents& currents, Instant instant,
+                                     std::size_t phase) {
+  const std::int64_t sample = InstantCurrents::get_sample(record, instant, phase);
+  if (sample * currents.get_differential() > 0) {
+    return 0;
+  }
+  const std::int64_t lost_current = has_linear_cores(record, phase) ? 0 : get_reference_peak(record, phase);
+  return std::min(currents.get_through_current(), std::abs(sample) - lost_current);
+}
+
 bool is_flowing(ZoneRecords records, std::size_t phase) {
   return std::abs(InstantCurrents(records, 0, phase).get_differential()) >
          compute_flow_threshold(records, kMinPhasorPercent);
@@ -182,15 +194,21 @@ void CurrentPeaks::add_records(ZoneRecords records) {
       minor[phase] = std::max(minor[phase], currents.get_minor_current());
       for (std::size_t index = 0; index < records.size(); ++index) {
         std::int64_t& peak = terminal_through.at(index)[phase];
-        peak = std::max(peak, std::min(currents.get_through_current(),
-                                       std::abs(InstantCurrents::get_sample(*records[index], instant, phase))));
+        peak = std::max(peak, measure_through_current(*records[index], currents, instant, phase));
       }
     }
-    const std::int64_t current = InstantCurrents(records, 0, phase).get_differential();
+    const InstantCurrents currents(records, 0, phase);
+    const int sign = boost::math::sign(currents.get_differential());
     const auto is_linear = [phase](const TerminalRecord* end) { return has_linear_cores(*end, phase); };
-    if (!missing_tick_count) {
-      infeed_signs[phase] = std::ranges::all_of(records, is_linear) ? boost::math::sign(current) : 0;
-    } else if (infeed_signs[phase] * current < 0 || *missing_tick_count >= kLatestTickCount) {
+    const auto hides_no_outflow = [&](const TerminalRecord* end) {
+      return is_linear(end) || sign * InstantCurrents::get_sample(*end, 0, phase) >
+                                   std::max(get_reference_peak(*end, phase), currents.get_min_infeed());
+    };
+    observed_phases[phase] = missing_tick_count ? observed_phases[phase] && *missing_tick_count < kLatestTickCount
+                                                : std::ranges::all_of(records, is_linear);
+    if (observed_phases[phase] && sign != 0 && std::ranges::all_of(records, hides_no_outflow)) {
+      infeed_signs[phase] = sign;
+    } else if (!observed_phases[phase] || infeed_signs[phase] * sign < 0) {
       infeed_signs[phase] = 0;
     }
   }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <bitset>
+
 #include "common/core/decision.hpp"
 #include "protection/rule/differential.hpp"
 
@@ -20,10 +22,12 @@ struct CurrentPeaks {
   PhaseBounds minor{};
   /// Like `through`, but halved in about 14 ticks.
   PhaseBounds recent_through{};
-  /// For each terminal, its own part of `through`.
+  /// For each terminal, its own part of `through` at the instants at which it did not feed the differential.
   std::array<PhaseBounds, kMaxBranchTerminals> terminal_through{};
-  /// The sign of the differential at the first tick, if every CT was linear then and no later tick can have had the
-  /// other sign; otherwise 0. A CT that this infeed has saturated must leave saturation to pass an outflow.
+  /// Every CT was linear at the first tick, and the records hold each sample since.
+  std::bitset<kPhaseCount> observed_phases;
+  /// In those phases, the sign of the differential at the last tick at which each CT was linear or fed it, unless it
+  /// has changed since; otherwise 0. A CT that this infeed has saturated must leave saturation to pass an outflow.
   std::array<int, kPhaseCount> infeed_signs{};
   /// Since the last tick with records, or nothing before the first.
   std::optional<std::size_t> missing_tick_count;
