@@ -36,9 +36,12 @@ constexpr double kMaxPolarityMismatchRatio = 1;
 constexpr double kMaxMismatchRatio = 2;
 /// In each tick: 11 degrees in 100 ms. No tap changer is faster, and a fault trips sooner.
 constexpr double kMismatchSlewRatio = 0.002;
+/// The negative over the positive sequence of a differential current. A tap gives that of the through current, which
+/// is up to 0.5 with an open pole. A pulse or a fault in one or two phases gives 1.
+constexpr double kMaxTapUnbalanceRatio = 0.75;
 
-double compute_negative_sequence_pu(const ThreePhase& current) {
-  return get_magnitude(compute_positive_sequence({current[0], current[2], current[1]}));
+Phasor compute_negative_phasor(const ThreePhase& current) {
+  return compute_positive_sequence({current[0], current[2], current[1]});
 }
 
 /// Returns the core with the larger current, because most failures of a core lower its reading.
@@ -96,7 +99,8 @@ std::optional<TapTracker::WindingPhasors> TapTracker::read_winding(const Winding
       !std::isfinite(sum_norms(bus.voltage) + sum_norms(current))) {
     return std::nullopt;
   }
-  return WindingPhasors{compute_positive_sequence(current), compute_positive_sequence(*voltage)};
+  return WindingPhasors{compute_positive_sequence(current), compute_positive_sequence(*voltage),
+                        compute_negative_phasor(current)};
 }
 
 void TapTracker::update_correction(const Measurement& measurement, std::span<TapCorrection> corrections) {
@@ -128,11 +132,11 @@ void TapTracker::update_correction(const Measurement& measurement, std::span<Tap
       (is_bounded ? std::max(voltage_ratio, current_ratio) : kMaxMismatchRatio) + bound_clock_rotation(measurement);
   const double gain = get_magnitude(voltage_factor_);
   // An angle error turns the two sequences in opposite directions, so it shows in a phase that has no restraint.
-  correction.error_pu =
-      kTapErrorMargin * error_ratio *
-          std::min(gain * get_max_magnitude(first_current), get_max_magnitude(second_current)) +
-      2 * kVoltageFactorTolerance *
-          std::min(gain * compute_negative_sequence_pu(first_current), compute_negative_sequence_pu(second_current));
+  correction.error_pu = kTapErrorMargin * error_ratio *
+                            std::min(gain * get_max_magnitude(first_current), get_max_magnitude(second_current)) +
+                        2 * kVoltageFactorTolerance *
+                            std::min(gain * get_magnitude(compute_negative_phasor(first_current)),
+                                     get_magnitude(compute_negative_phasor(second_current)));
 }
 
 /// Under a balanced load, the clock error of a merging unit measures like a phase shift.
@@ -207,7 +211,8 @@ bool TapTracker::update_factor(const WindingPhasors& first, const WindingPhasors
     return compute_mismatch(other) >
            std::max(2 * compute_mismatch(factor), kTapTolerancePu + kTapToleranceRatio * through_pu);
   };
-  if (fits_better(voltage_factor_, factor_)) {
+  const double unbalance_pu = get_magnitude(factor_ * first.negative_current + second.negative_current);
+  if (fits_better(voltage_factor_, factor_) && unbalance_pu < kMaxTapUnbalanceRatio * compute_mismatch(factor_)) {
     factor_ = voltage_factor_;
   } else if (fits_better(factor_, voltage_factor_)) {
     voltage_factor_ = factor_;

@@ -18,7 +18,7 @@ struct TapCorrection {
 
 /// Follows the ratio and the angle of a transformer whose terminals are all in this substation. A new value needs
 /// both the voltages and the currents: a fault or a failed CT changes only the ratio of the currents, and a failed VT
-/// only that of the voltages.
+/// only that of the voltages. A surge changes both, but not equally in the three phases.
 class TapTracker {
  public:
   /// The indexes are into SubstationConfig::terminals: those of the tapped winding, and those of the other windings.
@@ -42,6 +42,8 @@ class TapTracker {
     Phasor current;
     /// Divided by the series impedance.
     Phasor voltage;
+    /// The current's negative sequence.
+    Phasor negative_current;
   };
 
   static Winding make_winding(const SubstationConfig& config, const std::vector<std::size_t>& terminal_indexes);

@@ -171,8 +171,7 @@ TEST_P(PlantConditionTest, WeakTransformerFaultIsRefusedOnlyWithOneCore) {
     failed_vt_gain = gain;
     EXPECT_THAT(replay_transformer([](double) { return 1; }, [](double time_ms) { return time_ms < 500 ? 0 : 3; }),
                 testing::SizeIs(GetParam() ? 1 : 0));
-    const auto window_start = fault_ms * 1ms + (gain == 1.0 ? 6ms : 2ms);
-    expect_one_core_refusals({{"T", window_start, RefusalReason::contradictory_evidence}});
+    expect_one_core_refusals({{"T", fault_ms * 1ms + 2ms, RefusalReason::contradictory_evidence}});
   }
 }
 
