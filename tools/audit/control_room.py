@@ -65,7 +65,9 @@ def check_event_reports(history: History) -> Iterator[str]:
                 rows[row_id]["outcome"] == "on_time" and names != set(rows[row_id]["executed_substations"])):
             yield f"the event report of {row_id} has {len(events)} events and the executions {names}: {query['stderr']}"
         for event in events:
-            if event["event"] == "breaker_opened" and event["detail"] == "command executed":
+            if event["element"].startswith("unknown/"):
+                yield f"the event report of {row_id} names no substation for {event['element']}"
+            elif event["event"] == "breaker_opened" and event["detail"] == "command executed":
                 node = history.node_ids[event["node"]]
                 time = parse_time(event["time"]) - round(float(event["since_command_ms"]) * MILLISECOND)
                 breakers = history.get_local_breakers(parse_window(event).zone, node)

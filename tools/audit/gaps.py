@@ -92,15 +92,15 @@ def check_downtime_gaps(history: History) -> KeyedViolations:
                     f"was down from {history.format_time(start)} to {history.format_time(end)}")
 
 
-def was_observed(history: History, answer: Request, area: int, node: int, start: int) -> bool:
-    """Returns whether `node`, a queried master and their path had no failure from well before `start` on."""
+def was_observed(history: History, answer: Request, area: int, node: int, start: int, end: int) -> bool:
+    """Returns whether `node`, a queried master and their path had no failure from well before `start` until `end`."""
     def is_healthy(other: int) -> bool:
         spans = history.down_spans[other] + history.pause_spans[other] + history.disk_fault_spans[other]
-        return not (overlaps(spans, start - 3000 * MILLISECOND, answer["ended_at"]) or history.disk_loss_times[other])
+        return not (overlaps(spans, start - 3000 * MILLISECOND, end) or history.disk_loss_times[other])
 
     def has_cut(master: int) -> bool:
         return overlaps((span for senders, receivers, span in history.cuts if {node, master} <= senders | receivers),
-                        start - 1000 * MILLISECOND, answer["ended_at"])
+                        start - 1000 * MILLISECOND, end)
 
     return (is_healthy(node) and node in history.area_substations[area]
             and not any(history.clock_events[other] for other in history.get_area_nodes(area))
@@ -118,7 +118,8 @@ def check_needless_gaps(history: History) -> KeyedViolations:
                 is_final = overlaps(final_gaps[area, node], start + 150 * MILLISECOND, end - 150 * MILLISECOND)
                 if (end - start > 300 * MILLISECOND and (is_final or start + COVERAGE_DELAY < answer["started_at"])
                         and history.description.started_at < start and end < history.description.ended_at
-                        and was_observed(history, answer, area, node, start)):
+                        and was_observed(history, answer, area, node, start,
+                                         max(answer["ended_at"], start + COVERAGE_DELAY))):
                     yield (area, start // 10**9, is_final), (
                         f"{history.format_request(answer)} has a needless {'permanent' if is_final else 'transient'} "
                         f"gap for {history.node_names[node]} from {history.format_time(start)} to "

@@ -103,9 +103,9 @@ class History(Timeline):
         recording = json.loads(path.read_text())
         if recording["version"] != RECORDING_VERSION:
             raise ValueError(f"{path} has version {recording['version']}; expected {RECORDING_VERSION}")
-        scenario = tomllib.loads(recording["scenario"])
-        self.add_reported_events(self.report["events"], scenario["event"])
-        self.dead_station_delay: int = scenario.get("protection", {}).get("dead_station_delay_ms", 0) * MILLISECOND
+        self.scenario = tomllib.loads(recording["scenario"])
+        self.add_reported_events(self.report["events"], self.scenario["event"])
+        self.dead_station_delay: int = self.scenario.get("protection", {}).get("dead_station_delay_ms", 0) * MILLISECOND
         self.exit_status: int = recording["exit_status"]
         self.is_random: bool = recording["is_random"]
         self.is_clock_elastic: bool = recording["is_clock_elastic"]

@@ -136,7 +136,7 @@ def generate_gap_mutations(history: History) -> Iterator[Mutation]:
         yield gaps.check_covered_rows, vars(history), "answers", [answer | {"decisions": [], "gaps": []}]
     start = description.ended_at - 500 * MILLISECOND
     for area, node in islice(((area, node) for area, nodes in enumerate(history.area_substations) for node in nodes
-                              if gaps.was_observed(history, answer, area, node, start)), 1):
+                              if gaps.was_observed(history, answer, area, node, start, NEVER)), 1):
         yield gaps.check_needless_gaps, answer, "gaps", [{
             "area": area, "substations": [history.node_names[node]], "from": format_iso_time(start),
             "until": format_iso_time(start + 400 * MILLISECOND)}]

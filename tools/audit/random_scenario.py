@@ -24,7 +24,8 @@ PROFILES: dict[str, list[str]] = {
     "delays": MIXED_FAILURES,
     "networks": [*MIXED_FAILURES, *["cut_network"] * 4],
     "watchdog": [],
-    "backup": [*MIXED_FAILURES, *["dc_loss", "trip_input"] * 3],
+    # The restart of a substation without DC supply would leave it with breakers that fail, unknown to the record.
+    "backup": ["kill_master", "kill_master", "disk", "cut", "impair", "clock", "pause", *["dc_loss", "trip_input"] * 3],
     "combined": [*MIXED_FAILURES, "cut_network", "cut_network"],
     "rollouts": ["kill", "kill", "kill", "decision", "disk", "cut", "pause", "cut_network"],
 }
@@ -135,6 +136,10 @@ class ScenarioGenerator:
             self.add_event(at_ms, "kill", target=target)
             self.add_event(at_ms + length_ms, "restart", target="killed" if target in ("holder", "standby") else target,
                            disk=self.draw_disk())
+        elif kind == "kill_master":
+            target = f"area{self.area}-{self.choose(['primary', 'standby'])}"
+            self.add_event(at_ms, "kill", target=target)
+            self.add_event(at_ms + length_ms, "restart", target=target, disk=self.draw_disk())
         elif kind == "decision":
             self.add_event(at_ms, "kill", target="holder", on="decision", sent_count=self.generator.randint(0, 2),
                            timeout_ms=60)

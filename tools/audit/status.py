@@ -5,7 +5,7 @@ from typing import Any, Iterator
 
 from .clients import Request
 from .formats import MILLISECOND
-from .history import History
+from .history import DEADLINE, History
 from .orders import Inhibition, Setting, find_inhibitions
 from .timeline import CLOCK_STEP, DISK_FULL, DISK_STALL, NEVER, Span, contains, overlaps
 from .violations import KeyedViolations, deduplicate_violations
@@ -185,6 +185,9 @@ def check_alarms(history: History) -> Iterator[str]:
 def list_symptoms(history: History, status: Request, area: AreaStatus) -> set[str]:
     """Returns what `area` shows only during a failure."""
     ignored_alarms = LASTING_ALARMS | ({"watchdog_failed"} if history.watchdog_pause_count else set())
+    if 2 * history.scenario["network"]["delay_ms"][1] * MILLISECOND > DEADLINE:
+        # The second network's routes are detours, which can then exceed the deadline without any failure.
+        ignored_alarms |= {"network_b_failed"}
     symptoms = {f"the alarm {alarm['alarm']} for {alarm['nodes'][0]}"
                 for alarm in area["alarms"] if alarm["alarm"] not in ignored_alarms}
     symptoms |= {f"a zone with {zone['reason']} at {zone['substations']}"
