@@ -80,7 +80,7 @@ def check_event_reports(history: History) -> Iterator[str]:
 @deduplicate_violations
 def check_lockouts(history: History) -> KeyedViolations:
     """A status lists the breakers that wabp has just tripped, and no other unless its substation has restarted."""
-    breaker_nodes = {item.terminal: item.substation for zone in history.zones for item in zone.breakers}
+    breaker_zones = {item.terminal: zone.id for zone in history.zones[::-1] for item in zone.breakers}
     for status, area in list_area_statuses(history):
         start, end, label = status["started_at"], status["ended_at"], history.format_request(status)
         listed = {item["terminal"] for item in area["locked_out_breakers"]}
@@ -91,7 +91,7 @@ def check_lockouts(history: History) -> KeyedViolations:
                 yield breaker, f"{label} shows {item['terminal']} as locked out, which wabp has not tripped"
         for trip in history.trips:
             if (end - LOCKOUT_RESET_TIME < trip.time < start - MAX_STATUS_AGE
-                    and breaker_nodes[trip.breaker] in history.area_members[area["area"]]
+                    and history.find_owning_area(breaker_zones[trip.breaker], start, end) == area["area"]
                     and not has_failure(history, trip.time - MAX_STATUS_AGE, end)
                     and history.get_breaker(trip.breaker) not in map(history.find_breaker, listed)):
                 yield trip.time, f"{label} lacks the lockout of breaker {trip.breaker}"

@@ -21,6 +21,7 @@ from .rollout_client import COPY_MARGIN_MS, DEPLOYMENT_TIMES_MS
 from .timeline import NEVER, RESTART, Timeline
 
 EXECUTED, BLOCKED, PARTLY_BLOCKED, SHADOW, TRIP_OUTPUT_FAILED, INTERRUPTED = 0, 11, 12, 13, 15, 16
+CONFIG_MISMATCH = 6
 # The command was valid and a breaker may have tripped, but the fault is not on time.
 INCOMPLETE_VERDICTS = (TRIP_OUTPUT_FAILED, INTERRUPTED)
 TRIPPING_VERDICTS = (EXECUTED, PARTLY_BLOCKED, *INCOMPLETE_VERDICTS)
@@ -136,12 +137,10 @@ class History(Timeline):
         self.new_areas: dict[int, int] = dict(rollout["new_areas"])
         # By area: its `[master.area]` table in each plan.
         self.area_configs: list[tuple[dict[str, Any], ...]] = list(zip(*rollout["areas"]))
-        # By area, in every plan: its own substations, and those with the far ends of tie lines.
-        self.area_members = [set.intersection(*(set(config["substations"]) for config in configs))
-                             for configs in self.area_configs]
+        # By area: the ends of the zones that it has in every plan, so with the far ends of tie lines.
         self.area_substations = [
-            set.intersection(*({*config["substations"], *config["tie_substations"]} for config in configs))
-            for configs in self.area_configs]
+            {item.substation for zone in self.zones if self.get_zone_areas(zone.id) == {area}
+             for item in zone.terminals} for area in range(len(self.area_masters))]
         self.rollout_span = (NEVER, NEVER)
         if steps := self.rollout_steps:
             first_copy_time = self.from_scenario_ms(DEPLOYMENT_TIMES_MS[0] - COPY_MARGIN_MS)

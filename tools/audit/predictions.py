@@ -65,9 +65,10 @@ def count_predictions(history: History) -> dict[str, int]:
 
 
 def check_predictions(history: History) -> Iterator[str]:
-    """Without a change, a zone trips if and only if it read protected."""
+    """Without a change, a zone trips if and only if it read protected. `not_rolled_out` claims neither."""
     for item in list_predictions(history):
-        if not item.has_change and item.is_tripped() == bool(item.listed_zone):
+        if not item.has_change and item.is_tripped() == bool(item.listed_zone) and not (
+                item.listed_zone and item.listed_zone["reason"] == "not_rolled_out"):
             fault = item.fault
             yield (f"{history.format_request(item.status)} shows {fault['element']} as "
                    f"{item.listed_zone['reason'] if item.listed_zone else 'protected'}, but its fault at "

@@ -55,7 +55,7 @@ def find_refused_period(history: History, window: Window) -> Any:
     return periods[-1] if periods else None
 
 
-def find_row_errors(history: History, row: Row, executions: dict[Window, set[str]]) -> Iterator[str]:
+def find_row_errors(history: History, answer: Request, row: Row, executions: dict[Window, set[str]]) -> Iterator[str]:
     """`executions` has the names of the substations whose logs or acknowledgements show an execution."""
     window = parse_window(row)
     latency = (row["latency_ms"] or 0) * MILLISECOND
@@ -73,7 +73,9 @@ def find_row_errors(history: History, row: Row, executions: dict[Window, set[str
         yield f"has the latency {row['latency_ms']} ms and the executions {row['executed_substations']}"
     if row["outcome"] == "late" and executions.get(window, set()).issuperset(row["missing_substations"]):
         yield f"names {row['missing_substations']} as missing, which executed"
-    if is_final_refusal(row) and (period := find_refused_period(history, window)):
+    # One master's answer lacks the trips of the other area that runs a moving zone.
+    is_partial = answer["source"] and history.is_moving(window.zone, window.start, window.start)
+    if is_final_refusal(row) and not is_partial and (period := find_refused_period(history, window)):
         if any(other.zone == window.zone and abs(other.start - window.start) < 60 * MILLISECOND
                and abs(other.start - period.start) < 20 * MILLISECOND for other in executions):
             is_final = any((item["id"], item["outcome"]) == (row["id"], row["outcome"]) for item in history.final_rows)
@@ -93,7 +95,7 @@ def check_rows(history: History) -> KeyedViolations:
             executions[message.window].add(history.node_names[message.result.substation])
     first_outcomes: dict[str, str] = {}
     for answer, row in list_distinct_rows(history):
-        errors = list(find_row_errors(history, row, executions))
+        errors = list(find_row_errors(history, answer, row, executions))
         if row["outcome"] in FINAL_OUTCOMES and first_outcomes.setdefault(row["id"], row["outcome"]) != row["outcome"]:
             errors.append(f"was {first_outcomes[row['id']]} before")
         for error in errors:
@@ -112,10 +114,11 @@ def check_row_order(history: History) -> KeyedViolations:
 
 @deduplicate_violations
 def check_zone_names(history: History) -> KeyedViolations:
-    """Each answer gives a zone's id the name that it was planned with, whichever disks were lost."""
+    """Each answer gives a zone's id its planned name. A log that is being refilled may lack a moved zone's name."""
     for answer in history.answers:
         for row in answer["decisions"]:
-            if row["zone"] != (expected_name := history.zones[row["zone_id"]].name):
+            if row["zone"] != (expected_name := history.zones[row["zone_id"]].name) and not (
+                    row["zone"] == "unknown" and row["zone_id"] in history.new_areas and not answer["logs_merged"]):
                 yield row["zone"], f"zone {row['zone_id']} is answered as {row['zone']}; expected {expected_name}"
 
 
@@ -129,7 +132,7 @@ def is_filter_defined(history: History, row: Row, option: str) -> bool:
     """`--zone` also finds a dead-station row, and `--area` reads one area's reports of a zone that two areas run."""
     window = parse_window(row)
     return not (option == "--zone" and window.stage == DEAD_STATION_STAGE
-                or option == "--area" and history.is_moving(window.zone, window.start, window.start))
+                or option == "--area" and window.zone in history.new_areas)
 
 
 def check_filters(history: History) -> Iterator[str]:

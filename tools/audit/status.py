@@ -5,7 +5,7 @@ from typing import Any, Iterator
 
 from .clients import Request
 from .formats import MILLISECOND
-from .history import DEADLINE, History
+from .history import CONFIG_MISMATCH, DEADLINE, History
 from .orders import Inhibition, Setting, find_inhibitions
 from .timeline import CLOCK_STEP, DISK_FULL, DISK_STALL, NEVER, Span, contains, overlaps
 from .violations import KeyedViolations, deduplicate_violations
@@ -188,6 +188,10 @@ def list_symptoms(history: History, status: Request, area: AreaStatus) -> set[st
     if 2 * history.scenario["network"]["delay_ms"][1] * MILLISECOND > DEADLINE:
         # The second network's routes are detours, which can then exceed the deadline without any failure.
         ignored_alarms |= {"network_b_failed"}
+    if history.new_areas and any(entry.verdict == CONFIG_MISMATCH and entry.time < status["ended_at"]
+                                 for entry in history.commands):
+        # A command that was rejected during the deployment raises it for 60 s.
+        ignored_alarms |= {"config_mismatch"}
     symptoms = {f"the alarm {alarm['alarm']} for {alarm['nodes'][0]}"
                 for alarm in area["alarms"] if alarm["alarm"] not in ignored_alarms}
     symptoms |= {f"a zone with {zone['reason']} at {zone['substations']}"

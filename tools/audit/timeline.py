@@ -73,7 +73,10 @@ class Timeline:
             self.disk_fault_spans[node].append(span)
 
     def add_reported_events(self, reported_events: list[dict[str, Any]], scenario_events: list[dict[str, Any]]) -> None:
-        """Adds the `events` of report.json, which also has the network's."""
+        """Adds the `events` of report.json, which also has the network's, but no failure of a trip input."""
+        self.failure_spans += [
+            (self.from_scenario_ms(event["at_ms"]), self.from_scenario_ms(event["at_ms"] + event["duration_ms"]))
+            for event in scenario_events if event.get("kind", "").startswith("trip_input")]
         for event in reported_events:
             start = self.from_scenario_ms(event["at_ms"])
             end = self.from_scenario_ms(event["until_ms"]) if event["until_ms"] else None
