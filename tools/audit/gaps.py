@@ -8,7 +8,7 @@ from .durability import is_truncated
 from .formats import MILLISECOND, Window
 from .history import WINDOW_LENGTH, History, parse_time, parse_window
 from .outcomes import PICKUP_TIME
-from .timeline import KILL, NEVER, PAUSE, Span, contains, overlaps
+from .timeline import KILL, NEVER, PAUSE, Span, contains, merge_spans, overlaps
 from .violations import KeyedViolations, deduplicate_violations
 
 MAX_BRIDGED_GAP = 64 * MILLISECOND
@@ -86,7 +86,7 @@ def check_downtime_gaps(history: History) -> KeyedViolations:
         for area, node, (start, restarted_at) in downtimes:
             end = min(restarted_at, checked_until)
             if (area in history.get_queried_areas(answer) and end - start > 150 * MILLISECOND
-                    and not contains(gaps[area, node], start + 60 * MILLISECOND, end - 60 * MILLISECOND)):
+                    and not contains(merge_spans(gaps[area, node]), start + 60 * MILLISECOND, end - 60 * MILLISECOND)):
                 yield (node, start), (
                     f"{history.format_request(answer)} has no gap for {history.node_names[node]}, which "
                     f"was down from {history.format_time(start)} to {history.format_time(end)}")

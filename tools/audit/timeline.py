@@ -24,6 +24,16 @@ def contains(spans: Iterable[Span], start: int, end: int) -> bool:
     return any(first <= start and last >= end for first, last in spans)
 
 
+def merge_spans(spans: Iterable[Span]) -> list[Span]:
+    merged: list[Span] = []
+    for start, end in sorted(spans):
+        if merged and start <= merged[-1][1]:
+            merged[-1] = (merged[-1][0], max(merged[-1][1], end))
+        else:
+            merged.append((start, end))
+    return merged
+
+
 class Timeline:
     """Each dictionary is indexed by node."""
 
