@@ -16,6 +16,8 @@ from .violations import KeyedViolations, deduplicate_violations
 
 # The default timeout of 3 s, and the time to start the command.
 MAX_ORDER_DURATION = 4500 * MILLISECOND
+# The command waits this long for a paused master, before its own timeout starts.
+HTTP_READ_TIMEOUT = 2000 * MILLISECOND
 # Between an execution and its trip signal.
 MAX_SIGNAL_DELAY = 3 * MILLISECOND
 
@@ -211,6 +213,8 @@ def check_order_results(history: History) -> Iterator[str]:
         start, end = order["started_at"], order["ended_at"]
         # During a rollout, the command sends an order to the running and to the planned areas, one after the other.
         max_duration = MAX_ORDER_DURATION * (2 if overlaps([history.rollout_span], start, end) else 1)
+        if any(overlaps(history.pause_spans[master], start, end) for master in history.master_areas):
+            max_duration += HTTP_READ_TIMEOUT
         if order["exit_status"] not in (0, 1) or end - start > max_duration:
             yield f"{history.format_request(order)} ended with status {order['exit_status']}: {order['stderr']}"
         if order["exit_status"] == 0:
