@@ -55,6 +55,11 @@ def find_refused_period(history: History, window: Window) -> Any:
     return periods[-1] if periods else None
 
 
+def is_partial_row(history: History, answer: Request, window: Window) -> bool:
+    """One master's answer lacks the commands of the other area that runs a moving zone."""
+    return bool(answer["source"]) and history.is_moving(window.zone, window.start, window.start)
+
+
 def find_row_errors(history: History, answer: Request, row: Row, executions: dict[Window, set[str]]) -> Iterator[str]:
     """`executions` has the names of the substations whose logs or acknowledgements show an execution."""
     window = parse_window(row)
@@ -73,9 +78,8 @@ def find_row_errors(history: History, answer: Request, row: Row, executions: dic
         yield f"has the latency {row['latency_ms']} ms and the executions {row['executed_substations']}"
     if row["outcome"] == "late" and executions.get(window, set()).issuperset(row["missing_substations"]):
         yield f"names {row['missing_substations']} as missing, which executed"
-    # One master's answer lacks the trips of the other area that runs a moving zone.
-    is_partial = answer["source"] and history.is_moving(window.zone, window.start, window.start)
-    if is_final_refusal(row) and not is_partial and (period := find_refused_period(history, window)):
+    if (is_final_refusal(row) and not is_partial_row(history, answer, window)
+            and (period := find_refused_period(history, window))):
         if any(other.zone == window.zone and abs(other.start - window.start) < 60 * MILLISECOND
                and abs(other.start - period.start) < 20 * MILLISECOND for other in executions):
             is_final = any((item["id"], item["outcome"]) == (row["id"], row["outcome"]) for item in history.final_rows)
@@ -96,7 +100,8 @@ def check_rows(history: History) -> KeyedViolations:
     first_outcomes: dict[str, str] = {}
     for answer, row in list_distinct_rows(history):
         errors = list(find_row_errors(history, answer, row, executions))
-        if row["outcome"] in FINAL_OUTCOMES and first_outcomes.setdefault(row["id"], row["outcome"]) != row["outcome"]:
+        if (row["outcome"] in FINAL_OUTCOMES and not is_partial_row(history, answer, parse_window(row))
+                and first_outcomes.setdefault(row["id"], row["outcome"]) != row["outcome"]):
             errors.append(f"was {first_outcomes[row['id']]} before")
         for error in errors:
             yield (row["id"], error), (
