@@ -85,6 +85,16 @@ An end that stops, or is cut off from everything, within 8 ms of the inception n
 
 [A reply to the far end](time-to-the-trip-signal.md) has since removed the 4 ms in the tail, and [the earlier instant](bugs/pulse-after-a-discharge-tripped-a-line.md) is now bounded too.
 
+## Supervising the path
+
+The direct path carried nothing between faults. A firewall that blocked it, which an upgrade from 0.6.0 can easily leave in place, made 7 of 100 faults late while the status showed nothing. A stateful firewall or a tunnel also forgets a silent pair.
+
+| Option | Verdict |
+|---|---|
+| Make it part of the dry run, so that the line reads unprotected | Rejected: 93 of those 100 faults still trip, so the status would be wrong the other way |
+| Send a record every second | Rejected: it shows one direction, and makes the far end evaluate a differential |
+| The dead-station stage's probe and its answer, every second, and an alarm after 5 s | Chosen, like the channel alarm of a line differential relay. By calculation it adds about five datagrams a second to a substation's output, and none to a master's input |
+
 ## Details at 4ae4ff9c
 
 From `docs/fault-rule.md` of that commit.

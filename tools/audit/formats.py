@@ -27,6 +27,7 @@ SCHEMAS = {
     "Acknowledgement": "window:Window result:Result",
     "ForwardedEvidence": "tick:tick blocks:*Block",
     "FarEndRequest": "_:I",
+    "StationProbe": "_:B",
     "FarEndRecord": "_:tick _:Block",
     "RecordRequest": "_:tick _:tick _:*I",
     "RelayRequest": "_:+B",
@@ -105,6 +106,7 @@ MESSAGE_TYPES.update(enumerate(["Bid", "Grant", "Probe", "GrantTags", "Nominatio
 MESSAGE_TYPES.update(enumerate(["RefusalNotice", "DryRun", "PathProbe", "RecordRequest"], 10))
 MESSAGE_TYPES[20] = "FarEndRecord"
 MESSAGE_TYPES[21] = "FarEndRequest"
+MESSAGE_TYPES[30] = "StationProbe"
 COMPACT_TYPES = ("varint", "epoch", "time", "first_flag")
 WIRE_VERSION = 4
 MAGIC = b"\xb7"

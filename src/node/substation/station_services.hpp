@@ -6,6 +6,7 @@
 #include "node/substation/core_reporter.hpp"
 #include "node/substation/dead_station_exchange.hpp"
 #include "node/substation/disturbance_recorder.hpp"
+#include "node/substation/far_end_monitor.hpp"
 #include "node/substation/lockout_monitor.hpp"
 #include "node/substation/persistence_interlock.hpp"
 #include "node/substation/record_history.hpp"
@@ -34,6 +35,7 @@ struct StationServices {
   RecordHistory history;
   DisturbanceRecorder recorder{config, log};
   UrgencyDetector urgency_detector{config};
+  FarEndMonitor far_end_monitor{config};
   TripInputMonitor trip_inputs{config};
   LockoutMonitor lockouts{config, breaker_driver};
   /// In the order of SubstationConfig::areas.

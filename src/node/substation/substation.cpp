@@ -75,6 +75,9 @@ bool Substation::on_message(const Envelope& envelope, AreaMember* master_area, c
   } else if constexpr (std::is_same_v<T, FarEndRequest>) {
     return station_.far_ends.on_request(envelope.sender, message);
   } else if constexpr (requires { station_.dead_stations.on_message(envelope, message, now_); }) {
+    if constexpr (std::is_same_v<T, StationProbe>) {
+      station_.far_end_monitor.on_probe(envelope.sender, message);
+    }
     return station_.dead_stations.on_message(envelope, message, now_);
   } else if constexpr (std::is_same_v<T, RelayRequest>) {
     return std::ranges::any_of(members_, [&](const auto& member) {
@@ -159,6 +162,7 @@ void Substation::on_timer(const ClockReading& clock, Timestamp drained_until) {
       reported_alarms_.bits |= status.alarms.bits;
     }
     station_.dead_stations.send_probes(now_);
+    station_.far_end_monitor.send_due_probes(station_.endpoint, now_);
     log_epoch();
   }
   station_.recorder.on_timer(
@@ -314,6 +318,7 @@ void Substation::fill_station_status(SubstationStatus& status) const {
                                                      station_.trip_inputs.has_failed_input() ||
                                                      now_ - last_recorded_tick_ > kHeartbeatInterval);
   status.alarms.raise_if(Alarm::trip_output_failed, station_.breaker_driver.has_failed_output());
+  status.alarms.raise_if(Alarm::far_end_unreachable, station_.far_end_monitor.has_unreachable_far_end());
   status.duplicate_node = station_.endpoint.find_duplicate_peer(now_);
   status.alarms.raise_if(Alarm::duplicate_node, status.duplicate_node.has_value());
   status.alarms.raise_if(Alarm::datagrams_rejected,

@@ -235,6 +235,22 @@ TEST_F(ProtectedStatus, PathThatDropsTheLargestDatagramsInEitherDirectionIsUnpro
   }
 }
 
+TEST_F(ProtectedStatus, PathBetweenTheEndsThatIsCutInOneDirectionRaisesAnAlarmAtBoth) {
+  const auto list_alarms = [&] { return summarize_masters({primary, standby})["alarms"]; };
+  const SubstationSet ends = get_substations(std::ranges::find(plan.zones, line, &ZoneConfig::id)->breakers);
+  run_for(6s);
+  EXPECT_THAT(list_alarms(), testing::IsEmpty());
+  delay_paths({ends[0]}, {ends[1]}, kCut);
+  run_for(3s);
+  EXPECT_THAT(list_alarms(), testing::IsEmpty());
+  run_for(2500ms);
+  const std::set<std::string> names{catalog.get_node_name(ends[0]), catalog.get_node_name(ends[1])};
+  EXPECT_EQ(list_alarms(), OrderedJson::array({{{"alarm", "far_end_unreachable"}, {"nodes", names}}}));
+  delay_paths({ends[0]}, {ends[1]}, 0ms);
+  run_for(500ms);
+  EXPECT_THAT(list_alarms(), testing::IsEmpty());
+}
+
 TEST_F(ProtectedStatus, LiftedBlockReadsAsABlockUntilTheNextDryRun) {
   run_for(1s);
   OperatorOrder order{.action = OrderAction::block, .scope = OrderScope::zone, .target = to_underlying(line)};
