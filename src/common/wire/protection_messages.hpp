@@ -29,14 +29,17 @@ inline constexpr Duration kDryRunInterval = 100ms;
 /// A zone is unprotected once a substation with one of its breakers has passed no dry run for this time.
 inline constexpr Duration kDryRunLifetime = 400ms;
 
+/// A busy master evaluates `urgent` frames first, because their records may decide a fault. A `sparse` frame has only
+/// an idle tick of a stream, for a master that is overloaded or has lost frames.
+BOOST_DEFINE_FIXED_ENUM_CLASS(FrameKind, std::uint8_t, routine, urgent, sparse)
+
 /// Records of some or all of the sender's terminals, within the kMaxFrameTickCount ticks that end with `tick`.
 struct Frame {
   static constexpr std::uint8_t kTypeCode = 1;
   Tick tick;
   /// The sender's current epoch for the receiver's area.
   Epoch epoch{};
-  /// The records may decide a fault, so a busy master evaluates them first.
-  bool is_urgent = false;
+  FrameKind kind = FrameKind::routine;
   StaticVector<RecordBlock, kMaxFrameBlocks> blocks;
 };
 
@@ -136,6 +139,8 @@ struct MasterHeartbeat {
   static constexpr std::uint8_t kTypeCode = 7;
   bool holds_authority = false;
   bool is_clock_good = true;
+  /// The sender is overloaded, so sparse frames replace a stream's periodic ones.
+  bool requests_sparse_frames = false;
   /// The substation sends every tick before this one.
   Tick stream_until;
   /// The master received the substation's frames throughout this interval, and no report of a window inside it is

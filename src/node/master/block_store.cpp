@@ -61,10 +61,15 @@ void BlockStore::discard_blocks() {
 }
 
 RecordBlock BlockStore::get_block(Tick tick, const TerminalRecord& record) const {
-  const std::optional<std::uint32_t> index = table_.find_index(record.terminal);
+  const std::optional<RecordBlock> block = find_block(tick, record.terminal);
+  return block ? *block : encode_block(record);
+}
+
+std::optional<RecordBlock> BlockStore::find_block(Tick tick, TerminalId terminal) const {
+  const std::optional<std::uint32_t> index = table_.find_index(terminal);
   const std::optional<std::size_t> slot = index ? find_slot(*index, tick) : std::nullopt;
   if (!slot) {
-    return encode_block(record);
+    return std::nullopt;
   }
   RecordBlock block = blocks_[*slot];
   block.tick_offset = static_cast<std::int8_t>((headers_[*slot].last_tick - tick).count());

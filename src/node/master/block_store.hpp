@@ -16,8 +16,10 @@ class BlockStore {
   void add_block(std::optional<NodeId> source, Tick tick, const RecordBlock& block);
   void discard_blocks();
 
-  /// Returns a block with `record` for a message of `tick`, the record's tick. It prefers a block from the source to a
-  /// forwarded one. If none is stored, it has that record alone, and no tag.
+  /// Returns a block with the terminal's record of `tick`, for a message of that tick. It prefers a block from the
+  /// source to a forwarded one.
+  std::optional<RecordBlock> find_block(Tick tick, TerminalId terminal) const;
+  /// The same for `record` of `tick`. If no block is stored, the result has that record alone, and no tag.
   RecordBlock get_block(Tick tick, const TerminalRecord& record) const;
 
  private:

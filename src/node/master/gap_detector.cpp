@@ -12,7 +12,7 @@ constexpr Duration kMinStreamSilence = 34ms;
 constexpr Duration kMaxStreamSilence = 50ms;
 constexpr Duration kSilenceScanInterval = 4ms;
 /// A master that is further behind asks for no more work.
-constexpr Duration kMaxBacklogForRequests = 2ms;
+constexpr Duration kMaxBacklogForRequests = 16ms;
 
 void add_missing_records(RecordRequest& request, TerminalId terminal, Tick first_tick, Tick last_tick) {
   request.first_tick = request.terminals.empty() ? first_tick : std::min(request.first_tick, first_tick);
@@ -46,15 +46,17 @@ void GapDetector::on_frame(const Envelope& envelope, const Frame& frame, Timesta
     Terminal& terminal = terminals_[*index];
     const Tick first_tick = block.get_first_tick(frame.tick);
     const Duration gap = first_tick - terminal.newest_tick - 1ms;
-    const bool is_streamed = block.tick_count > 1 || frame.is_urgent;
+    const bool is_streamed = block.tick_count > 1 || frame.kind != FrameKind::routine;
     // An urgent frame can have overtaken one periodic frame.
-    const Duration max_gap = terminal.is_streamed && !frame.is_urgent ? kMaxHarmlessGap : kMaxIdleGap;
+    const Duration max_gap =
+        terminal.has_every_tick && frame.kind == FrameKind::routine ? kMaxHarmlessGap : kMaxIdleGap;
     if (is_streamed && gap > max_gap && gap <= RecordRequest::kMaxAge) {
       add_missing_records(request, terminal.id, terminal.newest_tick + 1ms, first_tick - 1ms);
     }
     // Only a step of the source's clock goes further back than a repeated record does.
     if (const Tick last_tick = block.get_last_tick(frame.tick); last_tick > terminal.newest_tick || gap < -1s) {
-      terminal = {terminal.id, last_tick, envelope.received_at, is_streamed};
+      terminal = {terminal.id, last_tick, envelope.received_at, is_streamed,
+                  is_streamed && frame.kind != FrameKind::sparse};
     }
   }
   if (!request.terminals.empty() && now - envelope.received_at <= kMaxBacklogForRequests) {

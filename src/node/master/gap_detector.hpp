@@ -24,6 +24,8 @@ class GapDetector {
     /// When the record of `newest_tick` arrived.
     Timestamp received_at{};
     bool is_streamed = false;
+    /// The stream is not sparse.
+    bool has_every_tick = false;
   };
 
   MessageSender& sender_;

@@ -210,9 +210,9 @@ void Master::dispatch_peer_messages(ByteSpan datagram, const Envelope& envelope)
 }
 
 bool Master::detect_urgency(NodeId source, const Frame& frame) {
-  bool is_urgent = frame.is_urgent;
+  bool is_urgent = frame.kind == FrameKind::urgent;
   for (const RecordBlock& block : frame.blocks) {
-    if (frame.is_urgent) {
+    if (frame.kind == FrameKind::urgent) {
       engine_.mark_urgent(source, block.terminal, frame.tick);
     }
     is_urgent = is_urgent || engine_.is_urgent(block.terminal, block.get_first_tick(frame.tick));
@@ -223,7 +223,8 @@ bool Master::detect_urgency(NodeId source, const Frame& frame) {
 std::size_t Master::evaluate_frame(std::size_t link_index, const Frame& frame, Timestamp received_at) {
   const NodeId source = links_.get_substation(link_index);
   const Timestamp waiting_since = std::min(received_at, frame_scheduler_.get_oldest_receive_time());
-  const TickMask common_ticks = frame.is_urgent ? kAllTicks : select_ticks(frame.tick, now_ - waiting_since);
+  const TickMask common_ticks =
+      frame.kind == FrameKind::urgent ? kAllTicks : select_ticks(frame.tick, now_ - waiting_since);
   StaticVector<TickMask, kMaxFrameBlocks> selections;
   std::size_t decoded_count = 0;
   for (const RecordBlock& block : frame.blocks) {
@@ -234,10 +235,10 @@ std::size_t Master::evaluate_frame(std::size_t link_index, const Frame& frame, T
       engine_.on_skipped_records(source, block.terminal, frame.tick, skipped_ticks, received_at);
       work_.skipped_record_count += std::popcount(skipped_ticks);
     }
+    // The blocks come first, because a record may complete a decision whose command or deadline needs them.
+    blocks_.add_block(source, frame.tick, block);
     if (ticks != 0) {
       engine_.prefetch_records(block.terminal, frame.tick, ticks);
-      // The blocks come first, because a record may complete a decision whose command needs them.
-      blocks_.add_block(source, frame.tick, block);
       decoded_count += block.tick_count;
       ++work_.decoded_block_count;
     }
@@ -322,17 +323,17 @@ void Master::on_refusal(const Refusal& refusal) {
 void Master::on_timer(const ClockReading& clock, Timestamp drained_until) {
   update_clock(clock);
   clock_monitor_.set_holder_missing(!clock_monitor_.is_good() && links_.is_holder_unheard());
-  load_shedder_.on_timer(clock, drained_until);
   authority_.on_timer(now_,
                       clock_monitor_.is_good() && now_ - drained_until <= kMaxBacklog && !orders_.is_catching_up(now_));
   frame_scheduler_.finish_iteration(now_ - drained_until > kMaxBacklogForDeferredFrames);
   const Timestamp evaluated_until = std::min(drained_until, frame_scheduler_.get_oldest_receive_time());
+  load_shedder_.on_timer(clock, drained_until, evaluated_until);
   dispatcher_.on_timer(now_, evaluated_until);
   process_refusals(evaluated_until);
   coverage_.on_timer(clock, reported_until_, engine_.get_last_disturbance_tick(),
                      clock_monitor_.is_approximately_right(), authority_);
   gap_detector_.on_timer(now_, drained_until);
-  send_heartbeats();
+  send_heartbeats(clock.monotonic, evaluated_until);
   trace_recorder_.on_timer(evaluated_until);
   process_log();
   orders_.on_timer(now_);
@@ -375,7 +376,7 @@ void Master::process_log() {
   authority_.on_epoch_knowledge(config_.id, {log_.store_epoch(config_.area.id, authority_.get_highest_epoch())});
 }
 
-void Master::send_heartbeats() {
+void Master::send_heartbeats(Duration monotonic, Timestamp evaluated_until) {
   const bool was_streaming = now_ < stream_until_;
   stream_until_ = to_tick(engine_.get_last_fault_tick() + config_.area.timing.stream_hold);
   if (!was_streaming && now_ < stream_until_) {
@@ -392,7 +393,9 @@ void Master::send_heartbeats() {
                               .stream_until = stream_until_,
                               .reported_until = is_report_durable ? durable_until_ : reported_until_,
                               .epoch_lead = authority_.get_epoch_lead()};
-    const std::size_t link_index = links_.fill_next_heartbeat(heartbeat, is_report_durable, now_);
+    const std::size_t link_index = links_.fill_next_heartbeat(heartbeat, is_report_durable, now_, evaluated_until);
+    heartbeat.requests_sparse_frames = load_shedder_.requests_sparse_frames(
+        static_cast<int>(link_index), static_cast<int>(links_.get_link_count()), monotonic);
     engine_.for_each_open_end(links_.get_substation(link_index), [&](TerminalId terminal) {
       if (heartbeat.open_ends.size() < heartbeat.open_ends.capacity()) {
         heartbeat.open_ends.push_back(terminal);

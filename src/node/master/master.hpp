@@ -62,12 +62,16 @@ class Master final : public Node, private DecisionListener, private FrameEvaluat
   bool on_relay_request(const RelayRequest& request);
   void process_refusals(Timestamp drained_until);
   void update_durable_time();
-  void send_heartbeats();
+  void send_heartbeats(Duration monotonic, Timestamp evaluated_until);
   void process_log();
 
   void on_decision(const ZoneConfig& zone, const Window& window, const Evidence& evidence,
                    Timestamp evidence_at) override;
   void on_refusal(const Refusal& refusal) override;
+  std::optional<TerminalRecord> decode_skipped_record(TerminalId terminal, Tick tick) const override {
+    const std::optional<RecordBlock> block = blocks_.find_block(tick, terminal);
+    return block ? decode_record(*block) : std::nullopt;
+  }
 
   const MasterConfig& config_;
   NodeId peer_;

@@ -171,11 +171,12 @@ void SubstationLinks::expedite_heartbeats() {
   next_send_at_ = {};
 }
 
-std::size_t SubstationLinks::fill_next_heartbeat(MasterHeartbeat& heartbeat, bool is_report_durable, Timestamp now) {
+std::size_t SubstationLinks::fill_next_heartbeat(MasterHeartbeat& heartbeat, bool is_report_durable, Timestamp now,
+                                                 Timestamp evaluated_until) {
   const std::size_t index = std::exchange(next_index_, (next_index_ + 1) % links_.size());
   Link& link = links_[index];
   heartbeat.recording_requests = std::exchange(link.recording_requests, {});
-  const bool is_reachable = now - link.last_tick < kReachabilityTimeout;
+  const bool is_reachable = evaluated_until - link.last_tick < kReachabilityTimeout;
   // A substation must not wait for the report of a master that its frames do not reach.
   heartbeat.reported_from = is_reachable ? link.first_tick : to_tick(now);
   if (!is_report_durable) {

@@ -65,7 +65,8 @@ class SubstationLinks {
 
   /// Returns the index of the substation whose heartbeat is due, and sets the fields of `heartbeat` that depend on it.
   /// Unless `is_report_durable`, its `reported_until` counts reports that are still in memory.
-  std::size_t fill_next_heartbeat(MasterHeartbeat& heartbeat, bool is_report_durable, Timestamp now);
+  std::size_t fill_next_heartbeat(MasterHeartbeat& heartbeat, bool is_report_durable, Timestamp now,
+                                  Timestamp evaluated_until);
   void send_due_path_probe(std::size_t index, Timestamp now);
   void on_path_probe(std::size_t index);
   /// Makes the next round of heartbeats start now and run at the highest rate.

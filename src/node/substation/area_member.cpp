@@ -26,7 +26,7 @@ void AreaMember::on_master_message(const Envelope& envelope, const MasterHeartbe
   station_.clock_monitor.on_peer_report(get_clock_peer_index(envelope.sender),
                                         heartbeat.is_clock_good ? heartbeat.inbound_delay : std::nullopt);
   frame_sender_.extend_streaming(std::min(heartbeat.stream_until, to_tick(now + area_.timing.stream_hold)));
-  frame_sender_.set_open_ends(get_master_index(area_, envelope.sender), heartbeat.open_ends);
+  frame_sender_.on_heartbeat(get_master_index(area_, envelope.sender), heartbeat);
   refusal_reporter_.on_heartbeat(envelope, heartbeat);
   if (heartbeat.epoch_lead) {
     authority_.on_epoch_lead(*heartbeat.epoch_lead, now);

@@ -31,7 +31,7 @@ class AreaMember {
     station_.endpoint.send_message(envelope.sender, PathProbe{}, now);
   }
   void on_master_message(const Envelope& envelope, const RecordRequest& request, Timestamp now) {
-    frame_sender_.repeat_records(envelope.sender, request, now);
+    frame_sender_.repeat_records(get_master_index(area_, envelope.sender), request, now);
   }
   void on_master_message(const Envelope& envelope, const OrderSync& message, Timestamp now);
   void on_master_message(const Envelope& envelope, const TripTest& test, Timestamp now);

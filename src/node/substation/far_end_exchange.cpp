@@ -18,6 +18,8 @@ constexpr int kLaterBlockTickCount = kLatestTickCount + 1;
 /// Between blocks while no differential is known. A fault near a large substation makes all of its neighbors send to
 /// it.
 constexpr Duration kUnsolicitedInterval = 3ms;
+/// Between the blocks that a relay passes on, which together still hold every tick.
+constexpr int kRelayTickCount = kLaterBlockTickCount - 1;
 constexpr int kOperatePercent = 100;
 
 std::size_t get_slot(Tick tick) {
@@ -80,6 +82,7 @@ FarEndExchange::FarEndExchange(const SubstationConfig& config) {
 void FarEndExchange::send_due_records(Tick tick, const UrgencyDetector& urgencies, const RecordHistory& history,
                                       MessageSender& sender, Timestamp now) {
   last_tick_ = tick;
+  const std::int64_t tick_number = tick.time_since_epoch().count();
   for (LocalEnd& end : local_ends_) {
     const Duration pause = std::chrono::abs(tick - end.last_sent_tick);
     const bool is_urgent = urgencies.get_urgency(end.terminal_index) >= Urgency::urgent;
@@ -92,8 +95,8 @@ void FarEndExchange::send_due_records(Tick tick, const UrgencyDetector& urgencie
     for (const NodeId destination : end.destinations) {
       sender.send_message(destination, message, now);
       // The direct path may be losing datagrams, or may have fallen with the faulted line.
-      if (end.is_requested(tick) && !end.relays.empty()) {
-        sender.relay_last_datagram(end.relays[tick.time_since_epoch().count() % end.relays.size()], now);
+      if (tick_number % kRelayTickCount == 0 && end.is_requested(tick) && !end.relays.empty()) {
+        sender.relay_last_datagram(end.relays[tick_number / kRelayTickCount % end.relays.size()], now);
       }
     }
   }
@@ -199,18 +202,24 @@ void FarEndExchange::evaluate_records(ZoneId zone, Tick tick, const TerminalReco
   }
   const std::size_t terminal_count = records.size();
   records.erase(std::remove(records.begin(), records.end(), nullptr), records.end());
-  if (has_new_differential(as_span(records))) {
-    extend_sending(zone, tick + kReplyTime);
-  }
+  const bool is_new = has_new_differential(as_span(records));
   for (LocalEnd& end : local_ends_) {
-    if (end.zone != zone || records.size() < terminal_count || tick <= end.evaluated_tick) {
+    if (end.zone != zone) {
+      continue;
+    }
+    // A sinusoidal differential appears to be new after each zero crossing.
+    const bool is_known = tick <= end.last_fault_tick + kCheckpointInterval;
+    if (is_new && (!is_known || tick <= end.fault_deadline)) {
+      end.command_deadline = std::max<Timestamp>(end.command_deadline, tick + kReplyTime);
+    }
+    if (records.size() < terminal_count || tick <= end.evaluated_tick) {
       continue;
     }
     end.evaluated_tick = tick;
     if (exceeds_pickup(end.settings, as_span(records), kOperatePercent) &&
         make_differential(end.settings, as_span(records)).exceeds_characteristic(kOperatePercent)) {
       // A standing differential ends the exchange once, and is then no longer seen.
-      if (tick > end.last_fault_tick + kCheckpointInterval) {
+      if (!is_known) {
         end.fault_deadline = tick + end.max_fault_duration;
       }
       end.last_fault_tick = std::max(end.last_fault_tick, tick);

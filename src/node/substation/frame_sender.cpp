@@ -15,6 +15,9 @@ constexpr Duration kRepeatTimePerByte = 40us;
 constexpr int kMaxRepeatBurstSize = 8000;
 /// Paced records are sent at multiples of this many ticks, so those of a line's ends wait for the same tick.
 constexpr std::int64_t kPacingTickCount = 2;
+/// The bytes of urgent frames in one period, about those of two line ends. With their copies and the far ends' records,
+/// more can fill a link of 10 Mbit/s, which then drops the periodic frames. See journal/sparse-frames.md.
+constexpr std::size_t kMaxUncongestedUrgentSize = 2500;
 
 /// Returns whether `records` trip `zone` under either of its settings.
 bool is_tripping(const ZoneConfig& zone, Tick tick, ZoneRecords records) {
@@ -99,6 +102,7 @@ void FrameSender::discard_frames() {
   for (Terminal& terminal : terminals_) {
     terminal.first_queued_tick = Tick::max();
     terminal.priority = Priority::periodic;
+    terminal.last_repeated_ticks = {};
   }
 }
 
@@ -108,6 +112,7 @@ bool FrameSender::is_open_end(TerminalId terminal) const {
 }
 
 void FrameSender::raise_priorities(Tick tick) {
+  const bool is_pacing_tick = tick.time_since_epoch().count() % kPacingTickCount == 0;
   const std::span<const TerminalRecord> records = station_.history.find_records(tick);
   for (Terminal& terminal : terminals_) {
     if (terminal.config->remote_substations.empty()) {
@@ -117,7 +122,7 @@ void FrameSender::raise_priorities(Tick tick) {
     is_critical_ |= urgency == Urgency::critical;
     // The master needs a commanded branch's frames to prove the persistence to an end that the far ends do not reach.
     if (urgency >= Urgency::urgent || is_open_end(terminal.config->id) ||
-        station_.far_ends.is_requested(terminal.index, tick)) {
+        (is_pacing_tick && station_.far_ends.is_requested(terminal.index, tick))) {
       terminal.priority = Priority::immediate;
     } else if (urgency != Urgency::none) {
       terminal.priority = std::max(terminal.priority, Priority::paced);
@@ -168,14 +173,43 @@ void FrameSender::send_due_frames(Timestamp now) {
   }
 }
 
+template <class Predicate>
+void FrameSender::send_sparse_frames(Tick first_tick, Tick last_tick, Predicate is_due, Priority priority,
+                                     Timestamp now) {
+  for (Tick tick = get_next_idle_tick(first_tick - 1ms); tick <= last_tick; tick = get_next_idle_tick(tick)) {
+    frame_.tick = tick;
+    for (Terminal& terminal : terminals_) {
+      if (is_due(terminal, tick)) {
+        add_stored_records(terminal, tick, priority, now);
+      }
+    }
+    if (!frame_.blocks.empty()) {
+      send_frame(priority, now);
+    }
+  }
+}
+
 void FrameSender::send_records(Priority priority, Timestamp now) {
+  destinations_ = kBothMasters;
+  if (priority == Priority::periodic && is_streaming(last_tick_) && !terminals_.empty()) {
+    const bool may_be_congested = std::exchange(urgent_size_, 0) > kMaxUncongestedUrgentSize;
+    destinations_ = may_be_congested ? kBothMasters : sparse_masters_;
+    const auto is_queued = [this](const Terminal& terminal, Tick tick) {
+      return destinations_.any() && tick >= terminal.first_queued_tick;
+    };
+    send_sparse_frames(first_queued_tick_, last_tick_, is_queued,
+                       may_be_congested ? Priority::urgent_sparse : Priority::sparse, now);
+    destinations_ = ~sparse_masters_;
+  }
   frame_.tick = last_tick_;
   for (Terminal& terminal : terminals_) {
     if (terminal.priority < priority) {
       continue;
     }
     terminal.priority = Priority::periodic;
-    add_stored_records(terminal, std::exchange(terminal.first_queued_tick, Tick::max()), priority, now);
+    if (const Tick first_tick = std::exchange(terminal.first_queued_tick, Tick::max()); destinations_.any()) {
+      add_stored_records(terminal, first_tick, priority, now);
+    }
   }
   // A substation that has only breakers in the area sends empty frames, which keep its links supervised.
   if (!frame_.blocks.empty() || (terminals_.empty() && priority == Priority::periodic)) {
@@ -184,17 +218,27 @@ void FrameSender::send_records(Priority priority, Timestamp now) {
   first_queued_tick_ = priority == Priority::periodic ? Tick::max() : first_queued_tick_;
 }
 
-void FrameSender::repeat_records(NodeId master, const RecordRequest& request, Timestamp now) {
-  requesting_master_ = master;
+void FrameSender::repeat_records(std::size_t master_index, const RecordRequest& request, Timestamp now) {
+  destinations_ = MasterSet().set(master_index);
+  const Tick oldest_tick = std::max(request.first_tick, last_tick_ - RecordRequest::kMaxAge);
+  const Tick last_tick = std::min(request.last_tick, last_tick_);
+  const auto is_requested = [&](const Terminal& terminal) {
+    return std::ranges::count(as_span(request.terminals), terminal.config->id) > 0;
+  };
+  const auto claim_repetition = [&](Terminal& terminal, Tick tick) {
+    Tick& last_repeated_tick = terminal.last_repeated_ticks[master_index];
+    return is_requested(terminal) && std::exchange(last_repeated_tick, std::max(last_repeated_tick, tick)) < tick;
+  };
+  send_sparse_frames(oldest_tick, last_tick, claim_repetition, Priority::urgent_sparse, now);
+  if (sparse_masters_[master_index]) {
+    return;
+  }
   // The upper limit follows a backward clock step.
   repeat_time_ = std::clamp(repeat_time_, now, now + 2 * kMaxRepeatBurstSize * kRepeatTimePerByte);
-  const Tick last_tick = std::min(request.last_tick, last_tick_);
-  for (Tick first_tick = std::max(request.first_tick, last_tick_ - RecordRequest::kMaxAge); first_tick <= last_tick;
-       first_tick = frame_.tick + 1ms) {
+  for (Tick first_tick = oldest_tick; first_tick <= last_tick; first_tick = frame_.tick + 1ms) {
     frame_.tick = std::min(last_tick, first_tick + 1ms * int{kMaxFrameTickCount - 1});
     for (const Terminal& terminal : terminals_) {
-      if (repeat_time_ < now + kMaxRepeatBurstSize * kRepeatTimePerByte &&
-          std::ranges::count(as_span(request.terminals), terminal.config->id) > 0) {
+      if (repeat_time_ < now + kMaxRepeatBurstSize * kRepeatTimePerByte && is_requested(terminal)) {
         add_stored_records(terminal, first_tick, Priority::repeated, now);
       }
     }
@@ -254,39 +298,47 @@ void FrameSender::add_blocks(const Terminal& terminal, Tick first_tick, std::siz
 }
 
 TrafficClass FrameSender::select_traffic_class(Priority priority) const {
-  if (priority == Priority::immediate) {
+  if (priority == Priority::immediate || priority == Priority::urgent_sparse) {
     return TrafficClass::urgent;
   }
   // A congested network drops a stream's periodic frames first. Those with a heartbeat keep a master's run unbroken.
-  const bool is_expendable = priority == Priority::periodic && is_streaming(last_tick_) && !heartbeats_;
+  const bool is_expendable =
+      priority == Priority::periodic && is_streaming(last_tick_) && (heartbeat_destinations_ & destinations_).none();
   return is_expendable ? TrafficClass::bulk : TrafficClass::routine;
 }
 
 void FrameSender::send_frame(Priority priority, Timestamp now) {
   std::array<std::uint8_t, kMaxPayloadSize> buffer;
   Encoder frame_encoder(buffer);
-  frame_.is_urgent = priority == Priority::immediate;
+  frame_.kind = priority == Priority::immediate                                       ? FrameKind::urgent
+                : priority == Priority::sparse || priority == Priority::urgent_sparse ? FrameKind::sparse
+                                                                                      : FrameKind::routine;
   frame_encoder.write_with_type_code(frame_);
   frame_.blocks.clear();
   if (priority == Priority::repeated) {
     repeat_time_ += static_cast<int>(frame_encoder.get_size()) * kRepeatTimePerByte;
-    station_.endpoint.send_payload(requesting_master_, frame_encoder.get_bytes(), TrafficClass::bulk, now);
+    station_.endpoint.send_payload(area_.masters[destinations_[0] ? 0 : 1], frame_encoder.get_bytes(),
+                                   TrafficClass::bulk, now);
     return;
   }
+  urgent_size_ += priority == Priority::immediate ? frame_encoder.get_size() : 0;
   TrafficClass traffic_class = select_traffic_class(priority);
   for (int count = priority == Priority::immediate && is_critical_ ? kCriticalCopyCount : 1; count > 0; --count) {
     for (std::size_t index = 0; index < area_.masters.size(); ++index) {
+      if (!destinations_[index]) {
+        continue;
+      }
       Encoder encoder = frame_encoder;
-      if (heartbeats_) {
-        encoder.write_with_type_code((*heartbeats_)[index]);
+      if (heartbeat_destinations_[index]) {
+        encoder.write_with_type_code(heartbeats_[index]);
       }
       station_.endpoint.send_payload(area_.masters[index], (encoder.is_valid() ? encoder : frame_encoder).get_bytes(),
                                      traffic_class, now);
       if (!encoder.is_valid()) {
-        station_.endpoint.send_message(area_.masters[index], (*heartbeats_)[index], now);
+        station_.endpoint.send_message(area_.masters[index], heartbeats_[index], now);
       }
     }
-    heartbeats_.reset();
+    heartbeat_destinations_ &= ~destinations_;
     // A copy must not delay the next tick's frame.
     traffic_class = TrafficClass::bulk;
   }
@@ -294,10 +346,13 @@ void FrameSender::send_frame(Priority priority, Timestamp now) {
 
 void FrameSender::queue_heartbeats(const std::array<SubstationHeartbeat, 2>& heartbeats, Timestamp now) {
   // No frame has taken the previous heartbeats, so the measurement source is silent.
-  for (std::size_t index = 0; heartbeats_ && index < heartbeats.size(); ++index) {
-    station_.endpoint.send_message(area_.masters[index], heartbeats[index], now);
+  for (std::size_t index = 0; index < heartbeats.size(); ++index) {
+    if (heartbeat_destinations_[index]) {
+      station_.endpoint.send_message(area_.masters[index], heartbeats[index], now);
+    }
   }
   heartbeats_ = heartbeats;
+  heartbeat_destinations_ = kBothMasters;
 }
 
 }  // namespace wabp

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <bitset>
+
 #include "node/substation/local_zone.hpp"
 #include "node/substation/station_services.hpp"
 
@@ -16,21 +18,31 @@ class FrameSender {
   void send_due_frames(Timestamp now);
   /// `heartbeats` are in the order of AreaConfig::masters. They share the next datagram of frames if it has room.
   void queue_heartbeats(const std::array<SubstationHeartbeat, 2>& heartbeats, Timestamp now);
-  /// Keeps to a small rate, because a congested link also causes requests.
-  void repeat_records(NodeId master, const RecordRequest& request, Timestamp now);
+  /// Repeats each idle tick once in a sparse frame, and all ticks at a small rate, because a congested link also causes
+  /// requests.
+  void repeat_records(std::size_t master_index, const RecordRequest& request, Timestamp now);
   void discard_frames();
   void extend_streaming(Tick until) { stream_until_ = std::max(stream_until_, until); }
   bool is_streaming(Tick tick) const { return tick < stream_until_ || station_.monitor.is_picked_up(); }
-  void set_open_ends(std::size_t master_index, const OpenEndList& open_ends) { open_ends_[master_index] = open_ends; }
+  void on_heartbeat(std::size_t master_index, const MasterHeartbeat& heartbeat) {
+    open_ends_[master_index] = heartbeat.open_ends;
+    sparse_masters_[master_index] = heartbeat.requests_sparse_frames;
+  }
 
   /// Returns the first tick after `tick` at which a datagram may be due.
   Tick get_next_send_tick(Tick tick) const;
 
  private:
+  /// By index in AreaConfig::masters.
+  using MasterSet = std::bitset<2>;
+  static constexpr MasterSet kBothMasters{3};
+
   /// When a terminal's queued records are sent, in ascending order of priority.
   enum class Priority : std::uint8_t {
-    /// Only for `requesting_master_`.
+    /// These three are for frames only.
     repeated,
+    sparse,
+    urgent_sparse,
     periodic,
     /// Urgency::possible.
     paced,
@@ -45,6 +57,8 @@ class FrameSender {
     /// The records from this tick to `last_tick_` are queued.
     Tick first_queued_tick = Tick::max();
     Priority priority = Priority::periodic;
+    /// For each master, the latest tick that a sparse frame has repeated.
+    std::array<Tick, 2> last_repeated_ticks{};
   };
 
   bool is_open_end(TerminalId terminal) const;
@@ -54,6 +68,10 @@ class FrameSender {
   void raise_zone_priority(const LocalZone& zone, Tick tick, std::span<const TerminalRecord> records);
   /// Sends the queued records of the terminals that have at least `priority`.
   void send_records(Priority priority, Timestamp now);
+  /// Sends a sparse frame for each stored idle tick from `first_tick` to `last_tick`, with the terminals for which
+  /// `is_due(terminal, tick)` returns true.
+  template <class Predicate>
+  void send_sparse_frames(Tick first_tick, Tick last_tick, Predicate is_due, Priority priority, Timestamp now);
   /// Adds the terminal's stored records from `first_tick` to the tick of `frame_`.
   void add_stored_records(const Terminal& terminal, Tick first_tick, Priority priority, Timestamp now);
   /// Adds the terminal's records of `tick_count` ticks to `frame_`, in as few blocks as its size limit allows.
@@ -74,10 +92,16 @@ class FrameSender {
   Tick last_tick_;
   Tick first_queued_tick_ = Tick::max();
   Frame frame_;
-  NodeId requesting_master_{};
+  /// The receivers of `frame_`.
+  MasterSet destinations_;
+  MasterSet sparse_masters_;
   /// Theoretical arrival time of the generic cell rate algorithm, for the bytes of repeated records.
   Timestamp repeat_time_;
-  std::optional<std::array<SubstationHeartbeat, 2>> heartbeats_;
+  std::array<SubstationHeartbeat, 2> heartbeats_;
+  /// The masters whose item of `heartbeats_` is still to be sent.
+  MasterSet heartbeat_destinations_;
+  /// The bytes of the urgent frames since the latest periodic ones.
+  std::size_t urgent_size_ = 0;
   /// The lowest priority that send_due_frames() sends.
   Priority due_priority_ = Priority::immediate;
   /// A queued tick had Urgency::critical.

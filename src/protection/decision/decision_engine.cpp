@@ -242,11 +242,32 @@ Timestamp DecisionEngine::find_evidence_time(const Zone& zone, const Window& win
   };
   // After reordering, a later tick may have been complete first, with a record that is deferred or skipped.
   Timestamp evidence_at = get_complete_time(tick, std::clamp(zone.newest_tick, tick, tick + kMaxCompleteTickGap));
-  for (Tick earlier = tick - 1ms;
-       earlier >= std::max(window.start, tick - kMaxCompleteTickGap) && !is_complete(zone, earlier); earlier -= 1ms) {
-    evidence_at = std::min(evidence_at, get_complete_time(earlier, earlier));
+  bool precedes_evaluated_tick = false;
+  for (Tick earlier = tick - 1ms; earlier >= std::max(window.start, tick - kMaxCompleteTickGap); earlier -= 1ms) {
+    if (is_complete(zone, earlier)) {
+      precedes_evaluated_tick = true;
+    } else if (const Timestamp complete_at = get_complete_time(earlier, earlier);
+               complete_at < evidence_at && evaluate_skipped_tick(zone, earlier).value_or(!precedes_evaluated_tick)) {
+      evidence_at = complete_at;
+    }
   }
   return evidence_at;
+}
+
+std::optional<bool> DecisionEngine::evaluate_skipped_tick(const Zone& zone, Tick tick) const {
+  auto records = find_zone_records(zone, tick);
+  StaticVector<TerminalRecord, kMaxZoneTerminals> skipped_records;
+  for (std::size_t index = 0; index < records.size(); ++index) {
+    if (records[index] != nullptr) {
+      continue;
+    }
+    const auto record = listener_.decode_skipped_record(zone.config.terminals[index].terminal, tick);
+    if (!record) {
+      return std::nullopt;
+    }
+    records[index] = &skipped_records.emplace_back(*record);
+  }
+  return evaluate_zone(zone.config.id, zone.config.kind, zone.config.settings, tick, as_span(records)).is_trip;
 }
 
 bool DecisionEngine::collect_evidence(const Zone& zone, Tick tick, Evidence& evidence) const {

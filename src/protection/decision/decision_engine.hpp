@@ -20,6 +20,10 @@ class DecisionListener {
   virtual void on_decision(const ZoneConfig& zone, const Window& window, const Evidence& evidence,
                            Timestamp evidence_at) = 0;
   virtual void on_refusal(const Refusal& refusal) = 0;
+  /// Returns a record of DecisionEngine::on_skipped_records(), or nullopt if it was not kept.
+  virtual std::optional<TerminalRecord> decode_skipped_record(TerminalId /*terminal*/, Tick /*tick*/) const {
+    return std::nullopt;
+  }
 };
 
 struct DecisionCounters {
@@ -177,8 +181,10 @@ class DecisionEngine {
   void select_zones(std::uint32_t terminal_index, const TerminalRecord& record, Tick tick);
   void select_zone(std::uint32_t zone_index, bool is_picked_up, Tick tick);
   void update_zone(std::uint32_t zone_index, Tick tick, Timestamp received_at);
-  /// Returns when all records had arrived of `tick`, or of a tick that was skipped since the previous complete one.
+  /// Returns when all records had arrived of `tick`, or of a skipped tick that may trip `window` too.
   Timestamp find_evidence_time(const Zone& zone, const Window& window, Tick tick) const;
+  /// Returns whether the records of `tick` trip `zone`, or nullopt if a skipped one was not kept.
+  std::optional<bool> evaluate_skipped_tick(const Zone& zone, Tick tick) const;
   /// Returns nullptr for each missing record.
   StaticVector<const TerminalRecord*, kMaxZoneTerminals> find_zone_records(const Zone& zone, Tick tick) const;
   bool is_complete(const Zone& zone, Tick tick) const;

@@ -423,7 +423,24 @@ bool WindowTracker::may_have_ended_unobserved(Tick tick) const {
 }
 
 void WindowTracker::on_answer(Tick tick, bool may_be_cleared, Timestamp received_at) {
-  last_answered_tick_ = std::max(last_answered_tick_, tick);
+  if (tick > last_answered_tick_) {
+    answered_ages_ <<= static_cast<std::size_t>((tick - std::exchange(last_answered_tick_, tick)).count());
+  }
+  const auto age = static_cast<std::size_t>((last_answered_tick_ - tick).count());
+  answer_candidate(tick, may_be_cleared, received_at);
+  if (age >= answered_ages_.size()) {
+    return;
+  }
+  answered_ages_.set(age);
+  // A repeated record can fill the gap that kept the later ticks from answering.
+  for (std::size_t later_age = age; later_age-- > 0;) {
+    if (answered_ages_[later_age]) {
+      answer_candidate(last_answered_tick_ - std::chrono::milliseconds(later_age), true, received_at);
+    }
+  }
+}
+
+void WindowTracker::answer_candidate(Tick tick, bool may_be_cleared, Timestamp received_at) {
   // An isolated or de-energized zone is healthy whether or not it was faulted before.
   if (!candidate_ || tick < candidate_->first_tick || last_confirmed_tick_ >= get_candidate_window().start ||
       may_have_ended_unobserved(tick) ||

@@ -126,6 +126,8 @@ class WindowTracker {
   bool may_have_ended_unobserved(Tick tick) const;
   /// Notes that the complete records of `tick` call for neither a trip nor a refusal.
   void on_answer(Tick tick, bool may_be_cleared, Timestamp received_at);
+  /// Cancels the candidate up to `tick`, unless its fault may have ended before that.
+  void answer_candidate(Tick tick, bool may_be_cleared, Timestamp received_at);
   std::optional<RefusalReason> find_refusal_reason(const Window& window, Tick tick, ZoneRecords records,
                                                    Timestamp received_at) const;
   /// Returns whether any node may make a refusal final before `deadline` of a fault that was absent at
@@ -159,6 +161,8 @@ class WindowTracker {
   std::int64_t peak_unanswered_current_ = 0;
   Tick last_peak_tick_;
   Tick last_answered_tick_;
+  /// Bit `age` is set if the tick that is `age` before `last_answered_tick_` was answered.
+  std::bitset<64> answered_ages_;
   /// The latest tick that tripped, and the latest at which that fault's current still flowed.
   Tick last_fault_tick_;
   Tick last_uncleared_tick_;

@@ -55,8 +55,7 @@ class RefusalCauseCheck {
     const Window& window = entry.refusal.window;
     const ZoneConfig& zone = analysis_.get_zone(window.zone);
     const AreaConfig& area = analysis_.get_area(zone.area);
-    const TimeSpan span{window.start - disturbance_memory_ - get_dead_station_delay(zone.id),
-                        window.start + area.timing.window_length + zone.settings.trip_delay};
+    const TimeSpan span = get_cause_span(window);
     if (has_instrument_failure(zone, span)) {
       return;
     }
@@ -65,6 +64,7 @@ class RefusalCauseCheck {
       add_violation(report, Promise::p4, "{} refused {}, although nothing disturbed the grid", reporter,
                     analysis_.format_window(window));
     } else if (!is_master(area, entry.reporter) && !is_faulted(zone.id, span) && !is_revised(entry, zone) &&
+               !analysis_.get_timeline(entry.reporter).is_feed_stalled({window.start, span.until}) &&
                could_masters_answer(entry.reporter, area, {window.start, window.start + kMaxRefusalDelay})) {
       if (is_superseded_after_loss(entry, area)) {
         ++report.excused_refusal_count;
@@ -75,7 +75,19 @@ class RefusalCauseCheck {
     }
   }
 
+  bool is_listed_and_healthy(const RefusalEntry& entry) const {
+    const Window& window = entry.refusal.window;
+    return !is_faulted(window.zone, get_cause_span(window)) && !coverage_.is_superseded(entry);
+  }
+
  private:
+  /// Returns the time in which a disturbance can cause a refusal of `window`.
+  TimeSpan get_cause_span(const Window& window) const {
+    const ZoneConfig& zone = analysis_.get_zone(window.zone);
+    return {window.start - disturbance_memory_ - get_dead_station_delay(zone.id),
+            window.start + analysis_.get_area(zone.area).timing.window_length + zone.settings.trip_delay};
+  }
+
   /// Returns 0 for a zone of another kind.
   Duration get_dead_station_delay(ZoneId zone) const {
     const std::vector<DeadStationZone>& stations = analysis_.description.topology.dead_stations;
@@ -183,6 +195,8 @@ void check_refusal_causes(const RunAnalysis& analysis, Report& report) {
     for (const RefusalEntry& entry : history.refusals) {
       check.check_refusal(entry, report);
     }
+    report.healthy_refusal_count += std::ranges::any_of(
+        history.refusals, [&](const RefusalEntry& entry) { return check.is_listed_and_healthy(entry); });
   }
 }
 

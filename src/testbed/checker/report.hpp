@@ -130,6 +130,8 @@ struct Report {
   std::size_t unexecuted_wrong_decision_count = 0;
   /// Refusals of a healthy zone that are no violation only because they are superseded and their path was disrupted.
   std::size_t excused_refusal_count = 0;
+  /// Refused windows of healthy zones that the history lists.
+  std::size_t healthy_refusal_count = 0;
 };
 
 }  // namespace wabp

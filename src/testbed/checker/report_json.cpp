@@ -265,6 +265,7 @@ ReportJson make_report_json(const RunRecord& record, const Report& report) {
       {"process_count", report.process_count},
       {"peak_frames_per_second", report.peak_frames_per_second},
       {"excused_refusal_count", report.excused_refusal_count},
+      {"healthy_refusal_count", report.healthy_refusal_count},
       {"unsaved_decision_count", report.unsaved_decision_count},
       {"confirmation_count", report.confirmation_count},
       {"unchecked_confirmation_count", report.unchecked_confirmation_count},

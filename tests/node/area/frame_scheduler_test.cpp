@@ -112,7 +112,22 @@ TEST(SelectTicksTest, KeepsFewerTicksAsTheDelayGrows) {
   EXPECT_THAT(list_ticks(3ms), testing::ElementsAre(32, 34, 36, 40, 44, 48, 50, 52, 56, 60));
   EXPECT_THAT(list_ticks(7ms), testing::ElementsAre(32, 34, 40, 48, 50, 56));
   EXPECT_THAT(list_ticks(13ms), testing::ElementsAre(34, 50));
-  EXPECT_THAT(list_ticks(1h), testing::ElementsAre(50));
+  EXPECT_THAT(list_ticks(1h), testing::ElementsAre(34, 50));
+}
+
+TEST(LoadShedderTest, RequestsSparseFramesDuringAnOverloadAndEndsThatLinkByLink) {
+  LoadShedder shedder({});
+  const auto count_sparse_links = [&](Duration monotonic) {
+    return std::ranges::count_if(std::array{0, 1, 2, 3},
+                                 [&](int index) { return shedder.requests_sparse_frames(index, 4, monotonic); });
+  };
+  const ClockReading clock{Timestamp{1000s}, 10s};
+  shedder.on_timer(clock, clock.time, clock.time - 4ms);
+  EXPECT_EQ(count_sparse_links(10s), 0);
+  shedder.on_timer(clock, clock.time, clock.time - 5ms);
+  EXPECT_EQ(count_sparse_links(10s + 199ms), 4);
+  EXPECT_EQ(count_sparse_links(10s + 600ms), 2);
+  EXPECT_EQ(count_sparse_links(10s + 1200ms), 0);
 }
 
 }  // namespace

@@ -88,6 +88,21 @@ TEST(FrameUrgency, OpenEndOfAnEnergizedLineSendsEachTickAtOnce) {
   }
 }
 
+TEST(FrameUrgency, EndsStopExchangingRecordsAfterTheCommandsDeadlineAlthoughTheFaultLasts) {
+  AreaHarness harness("[[event]]\nat_ms = 400\naction = 'fault'\ntype = 'abc'\n");
+  const Timestamp inception = harness.now + 400ms;
+  Timestamp last_sent_at;
+  harness.alter_datagram = [&](const std::vector<std::uint8_t>& datagram) {
+    if (datagram[kHeaderSize] == FarEndRecord::kTypeCode) {
+      last_sent_at = decode_header(datagram).value().sent_at;
+    }
+  };
+  harness.run_for(445ms);
+  const DecisionEntry decision = harness.read_entries<DecisionEntry>(harness.get_holder()).at(0);
+  EXPECT_GT(last_sent_at, inception);
+  EXPECT_LE(last_sent_at, decision.evidence_at + harness.area.timing.command_deadline + 5ms);
+}
+
 /// The parameter is the number of consecutive datagrams that are lost.
 class LostFrameTest : public testing::TestWithParam<int> {};
 

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 #include <deque>
+#include <set>
 
 #include "node/area_harness/area_harness.hpp"
 
@@ -78,6 +79,32 @@ TEST_F(OverloadTest, SaturatedMastersReportAFaultAndReplicateWithinASecond) {
     EXPECT_TRUE(status.alarms.contains(Alarm::datagrams_rejected));
   }
   EXPECT_EQ(count_remote_trips(), 0);
+}
+
+TEST_F(OverloadTest, OnlyAMasterThatIsBehindGetsSparseFrames) {
+  run_for(4010ms);
+  const NodeId standby = get_peer_master(area, get_holder());
+  // One timer event with a backlog of 5 ms.
+  get_master(standby).on_timer(read_clock(), now - 5ms);
+  run_for(80ms);
+  std::map<NodeId, std::set<FrameKind>> kinds;
+  std::map<NodeId, std::set<Tick>> sparse_ticks;
+  alter_datagram = [&](const std::vector<std::uint8_t>& datagram) {
+    Message message;
+    const Frame* frame = MessageReader(datagram).read_message(message) ? std::get_if<Frame>(&message) : nullptr;
+    if (const DatagramHeader header = decode_header(datagram).value(); frame != nullptr) {
+      kinds[header.receiver].insert(frame->kind);
+      if (frame->kind == FrameKind::sparse) {
+        sparse_ticks[header.sender].insert(frame->tick);
+      }
+    }
+  };
+  run_for(100ms);
+  EXPECT_THAT(kinds[get_holder()], testing::ElementsAre(FrameKind::routine));
+  EXPECT_THAT(kinds[standby], testing::ElementsAre(FrameKind::sparse));
+  for (const NodeId substation : area.substations) {
+    EXPECT_NEAR(sparse_ticks[substation].size(), 6, 1);
+  }
 }
 
 }  // namespace

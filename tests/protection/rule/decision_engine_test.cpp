@@ -24,6 +24,11 @@ class DecisionEngineTest : public testing::Test, public DecisionListener, public
 
   void on_refusal(const Refusal& refusal) override { refusals.push_back(refusal); }
 
+  std::optional<TerminalRecord> decode_skipped_record(TerminalId terminal, Tick tick) const override {
+    const auto records = std::ranges::find(skipped_ticks, tick, &LineRecords::tick);
+    return records == skipped_ticks.end() ? std::nullopt : std::optional(records->records[to_underlying(terminal)]);
+  }
+
   Timestamp get_refusal_bound(const ZoneConfig&, Timestamp) const override { return refusal_bound; }
   Timestamp get_leader_term_start() const override { return leader_term_start; }
   bool may_refuse(const Window&) const override { return true; }
@@ -41,6 +46,15 @@ class DecisionEngineTest : public testing::Test, public DecisionListener, public
         deliver_frame(records, end, static_cast<NodeId>(end), records.tick + 2ms + 500us * static_cast<int>(end));
       }
       engine.on_timer(records.tick + 2500us);
+    }
+  }
+
+  /// Like run_engine(), but skips and keeps the records of end 1.
+  void skip_ticks(std::chrono::milliseconds duration) {
+    for (const LineRecords& records : model.advance_time(duration)) {
+      deliver_frame(records, 0, NodeId{0}, records.tick + 2ms);
+      engine.on_skipped_records(NodeId{1}, records.records[1].terminal, records.tick, 1, records.tick + 2500us);
+      skipped_ticks.push_back(records);
     }
   }
 
@@ -89,6 +103,7 @@ class DecisionEngineTest : public testing::Test, public DecisionListener, public
   DecisionEngine engine{model.get_config(), model.get_next_tick() + 5ms, *this, *this};
   std::vector<Window> decisions;
   std::vector<Refusal> refusals;
+  std::vector<LineRecords> skipped_ticks;
   Evidence last_evidence;
   Timestamp last_evidence_at;
 };
@@ -175,6 +190,43 @@ TEST_F(DecisionEngineTest, SkippedRecordsDoNotRestartTheDeadline) {
   EXPECT_EQ(last_evidence.tick, window.start + 4ms);
   EXPECT_EQ(last_evidence_at, window.start + 2500us);
 }
+
+TEST_F(DecisionEngineTest, DeadlineCountsFromTheFirstSkippedTickThatTripsAlthoughALaterTickDoesNot) {
+  run_engine(10ms);
+  const Window window = apply_line_fault();
+  skip_ticks(4ms);
+  LineRecords unusable = model.advance_time(1ms).front();
+  unusable.records[1].flags |= to_underlying(TerminalFlag::bad_quality);
+  deliver_frame(unusable, 0, NodeId{0}, unusable.tick + 2ms);
+  deliver_frame(unusable, 1, NodeId{1}, unusable.tick + 2500us);
+  ASSERT_THAT(decisions, IsEmpty());
+  run_engine(1ms);
+  ASSERT_THAT(decisions, ElementsAre(window));
+  // As in DecidesOnceWhenTheLastRequiredRecordArrives, the fault's second tick is the first that trips.
+  EXPECT_EQ(last_evidence_at, window.start + 1ms + 2500us);
+}
+
+/// The parameter is whether the lost records arrive again.
+class RepeatedRecordTest : public DecisionEngineTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(RepeatedRecordTest, OneTickThatFillsAGapUnderUndervoltageCancelsTheCandidate) {
+  run_engine(10ms);
+  model.state.external_fault_pu = kBoltedGroundFault;
+  const std::vector<LineRecords> ticks = model.advance_time(56ms);
+  for (std::size_t index = 0; index < ticks.size(); ++index) {
+    deliver_frame(ticks[index], 1, NodeId{1}, ticks[index].tick + 2ms);
+    if (index >= 32) {
+      deliver_frame(ticks[index], 0, NodeId{0}, ticks[index].tick + 2ms);
+    }
+  }
+  if (GetParam()) {
+    deliver_frame(ticks[16], 0, NodeId{0}, ticks.back().tick + 2ms);
+  }
+  run_engine(100ms);
+  EXPECT_EQ(has_refusal(kLineZone), !GetParam());
+}
+
+INSTANTIATE_TEST_SUITE_P(Gaps, RepeatedRecordTest, testing::Bool());
 
 TEST_F(DecisionEngineTest, DeferredFrameCountsTheDeadlineFromTheFirstTickToArrive) {
   run_engine(10ms);

@@ -260,6 +260,16 @@ TEST_F(CoverageCheck, OnlyADisruptionOfItsPathBeforeASupersededRefusalExcusesIt)
   EXPECT_EQ(check_run(record, {}).excused_refusal_count, 1);
 }
 
+TEST_F(CoverageCheck, OnlyAFeedStallInItsWindowExplainsASubstationsRefusalOfAHealthyZone) {
+  add_gap(kPrimary, {}, kStart, kStart);
+  add_trip();
+  add_refusal(kMiddle, {{kEastLine, 1, kInception}, RefusalReason::no_holder}, kInception + 2s);
+  add_event(InjectedAction::feed_stall, kMiddle, kInception + 200ms).until = kInception + 1s;
+  expect_violation(Promise::p4, "a healthy zone that both masters observed");
+  add_event(InjectedAction::feed_stall, kMiddle, kInception + 50ms).until = kInception + 200ms;
+  expect_no_violation();
+}
+
 TEST_F(CoverageCheck, GridChangeExplainsOnlyAMismatchOfTheChangedZone) {
   add_gap(kPrimary, {}, kStart, kStart);
   add_trip();
