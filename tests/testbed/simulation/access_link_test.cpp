@@ -1,3 +1,4 @@
+#include "support/expected_failure.hpp"
 #include "testbed/simulation/simulated_run.hpp"
 
 namespace wabp {
@@ -61,6 +62,32 @@ TEST(AccessLinks, StormIsOnTimeOnAccessLinksOf10And155MbitPerSecond) {
   EXPECT_THAT(run.report.violations, testing::IsEmpty());
   EXPECT_THAT(run.report.invalid_reasons, testing::IsEmpty());
   EXPECT_EQ(run.count_outcomes(FaultOutcome::on_time), 20);
+}
+
+Report simulate_dense_storm(double substation_access_mbit_s) {
+  Scenario scenario = parse_scenario(R"(
+    seed = 2
+    duration_ms = 600
+    grid = {substations = 60, areas = 1}
+    network = {delay_ms = [2, 9], jitter_ms = 0.2, master_access_mbit_s = 155}
+    event = [{at_ms = 100, action = "storm", count = 20, duration_ms = 500, zipf_exponent = 1.2}])",
+                                     "access.toml");
+  scenario.network.substation_access_mbit_s = substation_access_mbit_s;
+  return check_run(simulate_scenario(scenario, make_plan(scenario)).record);
+}
+
+TEST(AccessLinks, UrgentFramesThatFillALinkOf10MbitPerSecondCauseNoRefusalOfAHealthyZone) {
+  const Report report = simulate_dense_storm(10);
+  EXPECT_THAT(report.violations, testing::IsEmpty());
+  EXPECT_EQ(std::ranges::count(report.faults, FaultOutcome::on_time, &FaultReport::outcome), 20);
+  EXPECT_EQ(report.healthy_refusal_count, 0);
+}
+
+TEST(AccessLinks, LinksOf2MbitPerSecondHideNoFaultButCauseRefusalsOfHealthyZones) {
+  const Report report = simulate_dense_storm(2);
+  ASSERT_THAT(report.invalid_reasons, testing::IsEmpty());
+  EXPECT_EQ(std::ranges::count(report.faults, FaultOutcome::unreported, &FaultReport::outcome), 0);
+  expect_known_failure("access links under 10 Mbit/s", [&] { EXPECT_EQ(report.healthy_refusal_count, 0); });
 }
 
 }  // namespace

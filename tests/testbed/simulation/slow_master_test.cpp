@@ -1,3 +1,4 @@
+#include "support/expected_failure.hpp"
 #include "testbed/simulation/simulated_run.hpp"
 
 namespace wabp {
@@ -11,6 +12,31 @@ TEST(SlowMaster, StormIsOnTimeOnACoreThatCannotEvaluateEveryRecord) {
   run.report = check_run(run.record, {});
   EXPECT_THAT(run.report.violations, testing::IsEmpty());
   EXPECT_EQ(run.count_outcomes(FaultOutcome::on_time), 20);
+}
+
+Report simulate_small_storm(double master_slowdown) {
+  const Scenario scenario = parse_scenario(R"(
+    seed = 1
+    duration_ms = 900
+    grid = {substations = 60, areas = 1}
+    network = {delay_ms = [2, 9], jitter_ms = 0.2}
+    event = [{at_ms = 100, action = "storm", count = 16, duration_ms = 800, zipf_exponent = 1.2}])",
+                                           "slow.toml");
+  return check_run(simulate_scenario(scenario, make_plan(scenario), {.master_slowdown = master_slowdown}).record);
+}
+
+TEST(SlowMaster, RefusesNoHealthyZoneOnACoreThatCannotDecodeEveryBlock) {
+  const Report report = simulate_small_storm(16);
+  EXPECT_THAT(report.invalid_reasons, testing::IsEmpty());
+  EXPECT_THAT(report.violations, testing::IsEmpty());
+  EXPECT_EQ(report.healthy_refusal_count, 0);
+}
+
+TEST(SlowMaster, ReportsEachFaultButAlsoRefusesHealthyZonesOnACoreThatCannotReadItsSocket) {
+  const Report report = simulate_small_storm(27);
+  ASSERT_THAT(report.invalid_reasons, testing::IsEmpty());
+  EXPECT_EQ(std::ranges::count(report.faults, FaultOutcome::unreported, &FaultReport::outcome), 0);
+  expect_known_failure("masters that cannot read their sockets", [&] { EXPECT_EQ(report.healthy_refusal_count, 0); });
 }
 
 }  // namespace
