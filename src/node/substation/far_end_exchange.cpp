@@ -19,7 +19,7 @@ constexpr int kLaterBlockTickCount = kLatestTickCount + 1;
 /// it.
 constexpr Duration kUnsolicitedInterval = 3ms;
 /// Between the blocks that a relay passes on, which together still hold every tick.
-constexpr int kRelayTickCount = kLaterBlockTickCount - 1;
+constexpr std::chrono::milliseconds kRelayInterval{kLaterBlockTickCount - 1};
 constexpr int kOperatePercent = 100;
 
 std::size_t get_slot(Tick tick) {
@@ -82,7 +82,6 @@ FarEndExchange::FarEndExchange(const SubstationConfig& config) {
 void FarEndExchange::send_due_records(Tick tick, const UrgencyDetector& urgencies, const RecordHistory& history,
                                       MessageSender& sender, Timestamp now) {
   last_tick_ = tick;
-  const std::int64_t tick_number = tick.time_since_epoch().count();
   for (LocalEnd& end : local_ends_) {
     const Duration pause = std::chrono::abs(tick - end.last_sent_tick);
     const bool is_urgent = urgencies.get_urgency(end.terminal_index) >= Urgency::urgent;
@@ -92,11 +91,14 @@ void FarEndExchange::send_due_records(Tick tick, const UrgencyDetector& urgencie
     end.last_sent_tick = tick;
     const int tick_count = pause > kUnsolicitedInterval ? kFirstBlockTickCount : kLaterBlockTickCount;
     const Message message = FarEndRecord{tick, encode_latest_records(history, end.terminal_index, tick, tick_count)};
+    // The direct path may be losing datagrams, or may have fallen with the faulted line.
+    const bool is_relayed = end.is_requested(tick) && !end.relays.empty() &&
+                            std::chrono::abs(tick - end.last_relayed_tick) >= kRelayInterval;
+    end.last_relayed_tick = is_relayed ? tick : end.last_relayed_tick;
     for (const NodeId destination : end.destinations) {
       sender.send_message(destination, message, now);
-      // The direct path may be losing datagrams, or may have fallen with the faulted line.
-      if (tick_number % kRelayTickCount == 0 && end.is_requested(tick) && !end.relays.empty()) {
-        sender.relay_last_datagram(end.relays[tick_number / kRelayTickCount % end.relays.size()], now);
+      if (is_relayed) {
+        sender.relay_last_datagram(end.relays[tick.time_since_epoch() / kRelayInterval % end.relays.size()], now);
       }
     }
   }

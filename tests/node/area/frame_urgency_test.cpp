@@ -20,6 +20,12 @@ void for_each_record(ByteSpan datagram, Visitor visit) {
   }
 }
 
+bool has_sparse_frame(ByteSpan datagram) {
+  Message message;
+  const Frame* frame = MessageReader(datagram).read_message(message) ? std::get_if<Frame>(&message) : nullptr;
+  return frame != nullptr && frame->kind == FrameKind::sparse;
+}
+
 /// Returns the holder's decision when it loses the first `loss_count` copies of each picked-up frame.
 DecisionEntry decide_with_loss(int loss_count) {
   AreaHarness harness("[[event]]\nat_ms = 400\naction = 'fault'\ntype = 'abc'\n");
@@ -133,6 +139,34 @@ TEST_P(LostFrameTest, MasterGetsTheRecordsAgain) {
 
 INSTANTIATE_TEST_SUITE_P(BurstLengths, LostFrameTest, testing::Values(1, 2, 4));
 
+TEST(FrameUrgency, MasterGetsEachIdleTickOfLostFramesOnceInASparseFrame) {
+  AreaHarness harness("[[event]]\nat_ms = 400\naction = 'fault'\n");
+  harness.run_for(476ms);
+  const Tick start = to_tick(harness.now);
+  std::map<TerminalId, std::vector<Tick>> sparse_ticks;
+  harness.alter_datagram = [&](std::vector<std::uint8_t>& datagram) {
+    const DatagramHeader header = decode_header(datagram).value();
+    if (header.sender != harness.area.substations.back() || header.receiver != harness.area.masters[0]) {
+      return;
+    }
+    if (has_sparse_frame(datagram)) {
+      for_each_record(datagram,
+                      [&](Tick tick, const TerminalRecord& record) { sparse_ticks[record.terminal].push_back(tick); });
+    } else if (header.sent_at < start + 48ms) {
+      datagram.clear();
+    }
+  };
+  harness.run_for(100ms);
+  ASSERT_FALSE(sparse_ticks.empty());
+  for (const auto& [terminal, ticks] : sparse_ticks) {
+    EXPECT_LE(ticks.front(), get_next_idle_tick(start));
+    EXPECT_GE(ticks.back(), start + 16ms);
+    for (std::size_t index = 1; index < ticks.size(); ++index) {
+      EXPECT_EQ(ticks[index], get_next_idle_tick(ticks[index - 1]));
+    }
+  }
+}
+
 /// Gives the substation's first bus so many idle feeders that a period takes several datagrams.
 void add_idle_feeders(AreaHarness::Host& host) {
   SubstationConfig& config = host.substation_config;
@@ -160,7 +194,8 @@ TEST(FrameUrgency, StreamSendsEveryTickOfEveryTerminalAndRepeatsOnlyLineEnds) {
   }
   std::map<std::pair<NodeId, TerminalId>, std::map<Tick, int>> copy_counts;
   harness.alter_datagram = [&](const std::vector<std::uint8_t>& datagram) {
-    if (const DatagramHeader header = decode_header(datagram).value(); header.receiver == harness.area.masters[0]) {
+    if (const DatagramHeader header = decode_header(datagram).value();
+        header.receiver == harness.area.masters[0] && !has_sparse_frame(datagram)) {
       for_each_record(datagram, [&](Tick tick, const TerminalRecord& record) {
         ++copy_counts[{header.sender, record.terminal}][tick];
       });
