@@ -18,7 +18,7 @@ constexpr int kLaterBlockTickCount = kLatestTickCount + 1;
 /// Between blocks while no differential is known. A fault near a large substation makes all of its neighbors send to
 /// it.
 constexpr Duration kUnsolicitedInterval = 3ms;
-/// Between the blocks that a relay passes on, which together still hold every tick.
+/// Between the relayed blocks once a fault's urgent ticks are over. Together they still hold every tick.
 constexpr std::chrono::milliseconds kRelayInterval{kLaterBlockTickCount - 1};
 constexpr int kOperatePercent = 100;
 
@@ -93,12 +93,12 @@ void FarEndExchange::send_due_records(Tick tick, const UrgencyDetector& urgencie
     const Message message = FarEndRecord{tick, encode_latest_records(history, end.terminal_index, tick, tick_count)};
     // The direct path may be losing datagrams, or may have fallen with the faulted line.
     const bool is_relayed = end.is_requested(tick) && !end.relays.empty() &&
-                            std::chrono::abs(tick - end.last_relayed_tick) >= kRelayInterval;
+                            (is_urgent || std::chrono::abs(tick - end.last_relayed_tick) >= kRelayInterval);
     end.last_relayed_tick = is_relayed ? tick : end.last_relayed_tick;
     for (const NodeId destination : end.destinations) {
       sender.send_message(destination, message, now);
       if (is_relayed) {
-        sender.relay_last_datagram(end.relays[tick.time_since_epoch() / kRelayInterval % end.relays.size()], now);
+        sender.relay_last_datagram(end.relays[end.relayed_count++ % end.relays.size()], now);
       }
     }
   }

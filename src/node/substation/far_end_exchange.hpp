@@ -55,6 +55,7 @@ class FarEndExchange {
     Timestamp command_deadline{};
     Tick last_sent_tick{};
     Tick last_relayed_tick{};
+    std::size_t relayed_count = 0;
     /// The latest tick with the records of all ends, and the latest with a differential or a command.
     Tick evaluated_tick{};
     Tick last_fault_tick{};
