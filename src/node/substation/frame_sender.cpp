@@ -307,6 +307,24 @@ TrafficClass FrameSender::select_traffic_class(Priority priority) const {
   return is_expendable ? TrafficClass::bulk : TrafficClass::routine;
 }
 
+void FrameSender::send_to_destinations(const Encoder& frame_encoder, TrafficClass traffic_class, Timestamp now) {
+  for (std::size_t index = 0; index < area_.masters.size(); ++index) {
+    if (!destinations_[index]) {
+      continue;
+    }
+    Encoder encoder = frame_encoder;
+    if (heartbeat_destinations_[index]) {
+      encoder.write_with_type_code(heartbeats_[index]);
+    }
+    station_.endpoint.send_payload(area_.masters[index], (encoder.is_valid() ? encoder : frame_encoder).get_bytes(),
+                                   traffic_class, now);
+    if (!encoder.is_valid()) {
+      station_.endpoint.send_message(area_.masters[index], heartbeats_[index], now);
+    }
+  }
+  heartbeat_destinations_ &= ~destinations_;
+}
+
 void FrameSender::send_frame(Priority priority, Timestamp now) {
   std::array<std::uint8_t, kMaxPayloadSize> buffer;
   Encoder frame_encoder(buffer);
@@ -324,21 +342,7 @@ void FrameSender::send_frame(Priority priority, Timestamp now) {
   urgent_size_ += priority == Priority::immediate ? frame_encoder.get_size() : 0;
   TrafficClass traffic_class = select_traffic_class(priority);
   for (int count = priority == Priority::immediate && is_critical_ ? kCriticalCopyCount : 1; count > 0; --count) {
-    for (std::size_t index = 0; index < area_.masters.size(); ++index) {
-      if (!destinations_[index]) {
-        continue;
-      }
-      Encoder encoder = frame_encoder;
-      if (heartbeat_destinations_[index]) {
-        encoder.write_with_type_code(heartbeats_[index]);
-      }
-      station_.endpoint.send_payload(area_.masters[index], (encoder.is_valid() ? encoder : frame_encoder).get_bytes(),
-                                     traffic_class, now);
-      if (!encoder.is_valid()) {
-        station_.endpoint.send_message(area_.masters[index], heartbeats_[index], now);
-      }
-    }
-    heartbeat_destinations_ &= ~destinations_;
+    send_to_destinations(frame_encoder, traffic_class, now);
     // A copy must not delay the next tick's frame.
     traffic_class = TrafficClass::bulk;
   }

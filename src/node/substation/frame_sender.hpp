@@ -77,6 +77,8 @@ class FrameSender {
   /// Adds the terminal's records of `tick_count` ticks to `frame_`, in as few blocks as its size limit allows.
   void add_blocks(const Terminal& terminal, Tick first_tick, std::size_t tick_count, Priority priority, Timestamp now);
   TrafficClass select_traffic_class(Priority priority) const;
+  /// Sends the encoded frame, with each heartbeat that is due.
+  void send_to_destinations(const Encoder& frame_encoder, TrafficClass traffic_class, Timestamp now);
   void send_frame(Priority priority, Timestamp now);
 
   StationServices& station_;
