@@ -22,15 +22,12 @@ TimeSet find_unshared_pickups(const RunAnalysis& analysis, const AreaConfig& are
   std::vector<TimeSpan> spans;
   const auto add_refusal = [&](const LogEntry& log_entry, ByteSpan /*bytes*/) {
     const auto* entry = std::get_if<RefusalEntry>(&log_entry);
-    if (entry == nullptr || entry->reporter != substation || entry->refusal.reason != RefusalReason::config_mismatch) {
+    if (entry == nullptr || entry->reporter != substation || !analysis.is_revised(*entry)) {
       return;
     }
     const Window& window = entry->refusal.window;
     const ZoneConfig& zone = analysis.get_zone(window.zone);
-    const auto is_during_change = [&](const RemovedTerminal& removal) {
-      return removal.from <= window.start && window.start < removal.until;
-    };
-    if (zone.area == area.id && std::ranges::any_of(analysis.record.removed_terminals, is_during_change)) {
+    if (zone.area == area.id) {
       const Timestamp close_at = window.start + zone.settings.trip_delay + area.timing.window_length;
       // A restart loses the refusals of the pickup's later windows.
       const auto killed_at = analysis.get_timeline(substation).find_kill({close_at, close_at + kMaxSuspectDelay});

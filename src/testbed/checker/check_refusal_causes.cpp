@@ -63,7 +63,7 @@ class RefusalCauseCheck {
     if (!disturbances_.intersects(span)) {
       add_violation(report, Promise::p4, "{} refused {}, although nothing disturbed the grid", reporter,
                     analysis_.format_window(window));
-    } else if (!is_master(area, entry.reporter) && !is_faulted(zone.id, span) && !is_revised(entry, zone) &&
+    } else if (!is_master(area, entry.reporter) && !is_faulted(zone.id, span) && !analysis_.is_revised(entry) &&
                !analysis_.get_timeline(entry.reporter).is_feed_stalled({window.start, span.until}) &&
                could_masters_answer(entry.reporter, area, {window.start, window.start + kMaxRefusalDelay})) {
       if (is_superseded_after_loss(entry, area)) {
@@ -121,17 +121,6 @@ class RefusalCauseCheck {
     return coverage_.is_superseded(entry) &&
            (std::ranges::any_of(analysis_.record.hosts, has_stalled) ||
             std::ranges::any_of(analysis_.record.traffic.path_disruptions, is_disruption));
-  }
-
-  /// Returns whether `entry` names a mismatch of `zone` while a grid change removes or restores one of its terminals.
-  bool is_revised(const RefusalEntry& entry, const ZoneConfig& zone) const {
-    const auto is_in_zone = [&](const RemovedTerminal& removed) {
-      return TimeSpan{removed.from, removed.until}.contains(entry.refusal.window.start) &&
-             (std::ranges::count(zone.terminals, removed.terminal, &ZoneTerminal::terminal) > 0 ||
-              std::ranges::count(zone.breakers, removed.terminal, &ZoneTerminal::terminal) > 0);
-    };
-    return entry.refusal.reason == RefusalReason::config_mismatch &&
-           std::ranges::any_of(analysis_.record.removed_terminals, is_in_zone);
   }
 
   bool is_faulted(ZoneId zone, TimeSpan span) const {

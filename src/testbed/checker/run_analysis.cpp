@@ -176,6 +176,17 @@ std::string RunAnalysis::format_execution(const Window& window, const CommandRes
                      format_time(execution.true_time));
 }
 
+bool RunAnalysis::is_revised(const RefusalEntry& entry) const {
+  const auto is_in_zone = [&](const RemovedTerminal& removed) {
+    const ZoneConfig& zone = get_zone(entry.refusal.window.zone);
+    return TimeSpan{removed.from, removed.until}.contains(entry.refusal.window.start) &&
+           (std::ranges::count(zone.terminals, removed.terminal, &ZoneTerminal::terminal) > 0 ||
+            std::ranges::count(zone.breakers, removed.terminal, &ZoneTerminal::terminal) > 0);
+  };
+  return entry.refusal.reason == RefusalReason::config_mismatch &&
+         std::ranges::any_of(record.removed_terminals, is_in_zone);
+}
+
 std::string RunAnalysis::format_demand(const Demand& demand) const {
   const InjectedFault& fault = record.grid.faults[demand.fault_index];
   const std::string prefix =

@@ -32,6 +32,8 @@ struct RunAnalysis : RunFacts {
 
   /// Returns whether a majority granted `master` any instant of `span`.
   bool is_holder(NodeId master, TimeSpan span) const;
+  /// Returns whether `entry` names a mismatch of its zone while a grid change removes or restores one of its terminals.
+  bool is_revised(const RefusalEntry& entry) const;
   std::string format_demand(const Demand& demand) const;
   std::string format_execution(const Window& window, const CommandResult& execution) const;
 

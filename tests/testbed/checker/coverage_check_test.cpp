@@ -187,6 +187,8 @@ TEST_F(CoverageCheck, PickupOfAnUnsharedZoneExplainsOnlyItsOwnGapDuringAGridChan
   };
   EXPECT_TRUE(has_needless_gap(-30ms, 90ms));
   record.removed_terminals.push_back({TerminalId{2}, kStart, kEnd});
+  EXPECT_TRUE(has_needless_gap(-30ms, 90ms));
+  record.removed_terminals.push_back({TerminalId{0}, kStart, kEnd});
   EXPECT_FALSE(has_needless_gap(-30ms, 90ms));
   EXPECT_TRUE(has_needless_gap(-150ms, 90ms));
   EXPECT_TRUE(has_needless_gap(-30ms, 400ms));
