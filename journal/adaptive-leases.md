@@ -76,6 +76,8 @@ No run has shown what lease a quiet real host gets, and none used several machin
 
 The launcher still lowers the bid rate on a machine with few cores. There the bids themselves are the load, which a longer lease does not remove: on two busy cores, 24 of 40 faults were on time at the default rate and 37 with the preset (one run each).
 It also saves CPU in idle areas and on the elastic clock, where no stall shows, so it stayed when the bid interval began to adapt.
+Measured again at 7422df3c, with 24 substations and 40 faults on two cores of a loaded machine, in six alternating pairs: 34, 36, 21, 33, 22 and 34 faults were on time with the preset, and 23, 22, 21, 31, 23 and 31 without.
+In all there were 2 refusals against 28, and 23 handovers against 47.
 
 ## A bid interval that adapts
 

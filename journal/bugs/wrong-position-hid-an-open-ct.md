@@ -24,5 +24,7 @@ On the first 400 seeds of `draw_open_position_case`, whose plans have wrong char
 | The voltages, with the coupling bounded by the phase's own difference | 0 | 130 | 28 |
 | **Also by the other phases' (chosen)** | 0 | 144 | 27 |
 
+The variants were chosen on these seeds. On 2,000 aimed cases, the fix left 4 of 61 healthy trips, so it is only partial.
+
 **Cost:** A fault that leaves too little voltage across the open breaker is refused: a weak one, or a bolted one near a dead bus. It reads like a bus fault
 behind a wrong position. An open one-core terminal's record is 17 bytes longer.

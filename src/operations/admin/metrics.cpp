@@ -85,6 +85,8 @@ void add_node_metrics(MetricSet& metrics, const Status& status, Epoch epoch) {
       .add_value(traffic.send_failures.failed_sends);
   metrics.add_family("datagrams_abandoned_total", "Datagrams that no retry could send.")
       .add_value(traffic.send_failures.abandoned_datagrams);
+  metrics.add_family("messages_unsendable_total", "Messages that exceeded a datagram, or had no key for their peer.")
+      .add_value(traffic.unsendable_messages);
   metrics.add_family("datagrams_accepted_total", "Datagrams accepted.").add_value(traffic.accepted_datagrams);
   metrics.add_family("datagrams_dropped_total", "Datagrams and messages dropped.")
       .add_counts<DropCause>("cause", traffic.drops);

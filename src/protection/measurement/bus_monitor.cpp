@@ -248,8 +248,7 @@ BusConditions BusMonitor::assess_conditions(const BusMeasurement& bus, const Ref
   } else if (lowest_voltage_pu < kLostVoltagePu && !has_failed_vt_) {
     has_failed_vt_ = is_voltage_loss_unexplained(reference);
   }
-  superimposed_voltage_pu_ = get_max_magnitude(superimposed_voltage);
-  const bool is_voltage_disturbed = !has_failed_vt_ && superimposed_voltage_pu_ > kVoltagePickupPu;
+  const bool is_voltage_disturbed = !has_failed_vt_ && get_max_magnitude(superimposed_voltage) > kVoltagePickupPu;
   return {.sample = sample_,
           .measurement = bus,
           .superimposed_voltage = superimposed_voltage,

@@ -35,8 +35,6 @@ class BusMonitor {
   std::optional<std::size_t> find_failed_core(std::size_t terminal_index) const;
   /// Returns the reading of that terminal's core in use. `measurement` must be the latest, and valid for the section.
   const CoreMeasurement& get_used_core(const Measurement& measurement, std::size_t terminal_index) const;
-  /// Returns the largest phase's difference from its pre-fault reference, at the latest valid tick.
-  double get_superimposed_voltage() const { return superimposed_voltage_pu_; }
 
  private:
   struct Terminal {
@@ -71,7 +69,6 @@ class BusMonitor {
   std::vector<const TerminalMeasurement*> readings_;
   BusSample sample_;
   ThreePhase previous_voltage_{};
-  double superimposed_voltage_pu_ = 0;
   Tick newest_checkpoint_tick_;
   /// The records have a usable checkpoint before this tick.
   Tick reference_expiry_;

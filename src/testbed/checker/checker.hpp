@@ -1,7 +1,6 @@
 #pragma once
 
 #include <filesystem>
-#include <string>
 
 #include "testbed/checker/report.hpp"
 #include "testbed/record/run_record.hpp"
@@ -18,12 +17,6 @@ Report check_run(const RunRecord& record, const CheckOptions& options = {});
 
 /// Returns 1 for a violation, otherwise 3 for an invalid run, otherwise 0.
 int get_exit_status(const Report& report);
-
-/// Returns each fault's outcome and latency and the verdict on each promise, for a terminal.
-std::string format_summary(const RunRecord& record, const Report& report);
-
-/// Writes report.json and report.html into `run_directory`.
-void write_reports(const std::filesystem::path& run_directory, const RunRecord& record, const Report& report);
 
 /// Judges `record`, writes the reports, prints the summary on standard output and returns the exit status.
 int check_and_report(const std::filesystem::path& run_directory, const RunRecord& record, const CheckOptions& options);

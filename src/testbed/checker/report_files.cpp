@@ -12,6 +12,8 @@ constexpr std::string_view kReportScript =
 #include "run_report.js.inc"
     ;
 
+}  // namespace
+
 void write_report_files(const std::filesystem::path& run_directory, const ReportJson& json) {
   std::filesystem::create_directories(run_directory);
   const auto dump_json = [&](int indent) {
@@ -19,16 +21,6 @@ void write_report_files(const std::filesystem::path& run_directory, const Report
   };
   write_file_atomically(run_directory / "report.json", dump_json(2) + '\n');
   write_file_atomically(run_directory / "report.html", make_html_page("wabp run report", kReportScript, dump_json(-1)));
-}
-
-}  // namespace
-
-std::string format_summary(const RunRecord& record, const Report& report) {
-  return format_summary(make_report_json(record, report));
-}
-
-void write_reports(const std::filesystem::path& run_directory, const RunRecord& record, const Report& report) {
-  write_report_files(run_directory, make_report_json(record, report));
 }
 
 int check_and_report(const std::filesystem::path& run_directory, const RunRecord& record, const CheckOptions& options) {

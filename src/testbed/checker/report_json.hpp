@@ -1,5 +1,6 @@
 #pragma once
 
+#include <filesystem>
 #include <nlohmann/json.hpp>
 
 #include "testbed/checker/latency_samples.hpp"
@@ -21,5 +22,8 @@ ReportJson make_probe_json(const RunRecord& record, std::optional<AreaId> area);
 
 /// Returns the terminal summary of the result of make_report_json().
 std::string format_summary(const ReportJson& report);
+
+/// Writes report.json and report.html into `run_directory`.
+void write_report_files(const std::filesystem::path& run_directory, const ReportJson& json);
 
 }  // namespace wabp

@@ -29,8 +29,6 @@ struct DedicatedCores {
   std::size_t emulator_core_count = 0;
   /// With 0, the substations run on the shared cores, at a priority above the processes of the other areas.
   std::size_t substation_core_count = 0;
-
-  std::size_t get_core_count() const { return master_core_count + emulator_core_count + substation_core_count; }
 };
 
 /// Selects all nodes if `core_count` suffices, otherwise those that serve `active_areas`, otherwise none.

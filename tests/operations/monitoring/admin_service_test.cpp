@@ -189,10 +189,12 @@ TEST_F(AdminService, MetricsHaveLabelsAndCumulativeBuckets) {
   status.alarms.raise_if(Alarm::clock_fault, true);
   status.log.free_disk_bytes = 4096;
   status.traffic.send_failures = {.failed_sends = 5, .abandoned_datagrams = 1};
+  status.traffic.unsendable_messages = 2;
   const std::string metrics = httplib::Client(start_master(primary, status)).Get("/metrics")->body;
   EXPECT_THAT(metrics, testing::ContainsRegex(R"(wabp_build_info.node="primary",area="0",version="[0-9.]+". 1)"));
   EXPECT_THAT(metrics, HasSubstr(R"(wabp_disk_free_bytes{node="primary",area="0"} 4096)"));
   EXPECT_THAT(metrics, HasSubstr(R"(wabp_send_failures_total{node="primary",area="0"} 5)"));
+  EXPECT_THAT(metrics, HasSubstr(R"(wabp_messages_unsendable_total{node="primary",area="0"} 2)"));
   EXPECT_THAT(metrics, HasSubstr(R"(wabp_datagrams_abandoned_total{node="primary",area="0"} 1)"));
   EXPECT_THAT(metrics, HasSubstr(R"(wabp_alarm{node="primary",area="0",alarm="clock_fault"} 1)"));
   EXPECT_THAT(metrics, HasSubstr(R"(wabp_decision_latency_seconds_bucket{node="primary",area="0",le="+Inf"} 3)"));

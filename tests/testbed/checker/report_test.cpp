@@ -14,7 +14,7 @@ using testing::HasSubstr;
 class Reports : public ScriptedRun {
  protected:
   json read_report_json() {
-    write_reports(directory.get_path(), record, expect_no_violation());
+    write_report_files(directory.get_path(), make_report_json(record, expect_no_violation()));
     return json::parse(directory.read_file("report.json"));
   }
 
@@ -47,7 +47,8 @@ TEST_F(Reports, FaultOnTime) {
   expect_fields(report["faults"][0], R"({"event_index": 0, "area": 0, "element": "west-line", "at_ms": 2000,
       "outcome": "on_time", "latency_ms": 4.02, "first_evidence_latency_ms": 4.02, "inception_latency_ms": 11.02,
       "detection_time_ms": 3, "path_delay_ms": 4, "master_latency_us": 20, "epoch": 10, "saved": true})");
-  EXPECT_THAT(format_summary(record, check_record()), testing::ContainsRegex("west-line +ag +on_time +4.02"));
+  EXPECT_THAT(format_summary(make_report_json(record, check_record())),
+              testing::ContainsRegex("west-line +ag +on_time +4.02"));
 }
 
 TEST_F(Reports, RefusedLaterStageIsCountedWithItsReason) {
@@ -57,11 +58,11 @@ TEST_F(Reports, RefusedLaterStageIsCountedWithItsReason) {
   add_event(InjectedAction::cut, kMiddle, kInception + 60ms);
   add_refusal(kPrimary, {kBreakerFailureTrip.decision.window, RefusalReason::bad_quality}, kInception + 230ms);
   const Report report = expect_no_violation({});
-  write_reports(directory.get_path(), record, report);
+  write_report_files(directory.get_path(), make_report_json(record, report));
   const json result = json::parse(directory.read_file("report.json"));
   expect_fields(result["faults"][0]["later_stages"][0], R"({"outcome": "refused", "reason": "bad_quality"})");
   expect_fields(result["summary"]["later_stages"], R"({"on_time": 0, "refused": 1})");
-  EXPECT_THAT(format_summary(record, report), HasSubstr("stages: 1, on_time 0, late 0, refused 1"));
+  EXPECT_THAT(format_summary(make_report_json(record, report)), HasSubstr("stages: 1, on_time 0, late 0, refused 1"));
   EXPECT_THAT(render_report(),
               testing::AllOf(HasSubstr("0 / 1"), HasSubstr("refused (1)"), HasSubstr("(bad quality)")));
 }
@@ -110,7 +111,7 @@ TEST_F(Reports, ThePageListsOrders) {
   add_leader_term();
   const Report report = check_record();
   record.orders.push_back({.order = {.action = OrderAction::shadow_off}});
-  write_reports(directory.get_path(), record, report);
+  write_report_files(directory.get_path(), make_report_json(record, report));
   EXPECT_THAT(render_report(), HasSubstr(">shadow off</td>"));
 }
 
@@ -186,7 +187,8 @@ TEST_F(Reports, FaultThatOnlyAnUnexplainedDifferentialReportsIsCountedApart) {
   add_event(InjectedAction::kill, kMiddle, kInception - 1s);
   add_refusal(kPrimary, {kWindow, RefusalReason::unexplained_differential});
   expect_fields(read_report_json()["summary"], R"({"refused": 1, "refused_as_unexplained_count": 1})");
-  EXPECT_THAT(format_summary(record, check_record()), HasSubstr("only as unexplained_differential: 1"));
+  EXPECT_THAT(format_summary(make_report_json(record, check_record())),
+              HasSubstr("only as unexplained_differential: 1"));
   add_refusal(kStandby, {{kWestLine, 1, kInception + 5ms}, RefusalReason::contradictory_evidence});
   expect_fields(read_report_json()["summary"], R"({"refused": 1, "refused_as_unexplained_count": 0})");
 }
@@ -221,7 +223,7 @@ TEST_F(Reports, PercentilesCountAMissAsOverTheDeadline) {
     report.faults.insert(report.faults.begin(), 3, {.outcome = outcome, .master_latency = 20us});
   }
   record.grid.faults.resize(1000, record.grid.faults[0]);
-  write_reports(directory.get_path(), record, report);
+  write_report_files(directory.get_path(), make_report_json(record, report));
   const json content = json::parse(directory.read_file("report.json"));
   for (const json& summary : {content["summary"], content["areas"][0]}) {
     expect_fields(summary["latency_ms"], R"({"p99": 4.02, "on_time_max": 4.02})");
@@ -231,7 +233,8 @@ TEST_F(Reports, PercentilesCountAMissAsOverTheDeadline) {
       expect_fields(summary[key], R"({"count": 1000, "miss_count": 9, "p99.9": 1e9, "max": 1e9})");
     }
   }
-  EXPECT_THAT(format_summary(record, report), testing::ContainsRegex("required frame +4.02 +miss +miss +4.02"));
+  EXPECT_THAT(format_summary(make_report_json(record, report)),
+              testing::ContainsRegex("required frame +4.02 +miss +miss +4.02"));
   if (is_browser_installed()) {
     EXPECT_THAT(render_report(), HasSubstr(R"(>4.020</td><td class="number">miss</td><td class="number">miss<)"));
   }
@@ -256,7 +259,7 @@ TEST_F(Reports, FaultWithoutMastersHasTheReasonOfItsBeginning) {
   const json report = make_report_json(record, check_record());
   expect_fields(report["faults"][0], R"({"outcome": "refused", "refusal_reason": "no_holder",
       "miss_cause": "primary was down or starting, and standby was down or starting; ct_open at t0"})");
-  EXPECT_THAT(format_summary(record, check_record()), HasSubstr("no_holder; primary was down"));
+  EXPECT_THAT(format_summary(make_report_json(record, check_record())), HasSubstr("no_holder; primary was down"));
 }
 
 TEST_F(Reports, InvalidRunListsItsInstrumentFailureAndHasNoVerdicts) {
@@ -269,7 +272,7 @@ TEST_F(Reports, InvalidRunListsItsInstrumentFailureAndHasNoVerdicts) {
   expect_fields(report["events"].at(0), R"({"action": "instrument_failure", "kind": "ct_open", "terminal": "t0",
       "targets": ["west"], "area": 0, "at_ms": 5000, "until_ms": null})");
   EXPECT_EQ(report["promises"][0]["verdict"], "not_judged");
-  EXPECT_THAT(format_summary(record, check_record()), testing::Not(HasSubstr(" kept ")));
+  EXPECT_THAT(format_summary(make_report_json(record, check_record())), testing::Not(HasSubstr(" kept ")));
   if (is_browser_installed()) {
     const std::string document = render_report();
     EXPECT_THAT(document, HasSubstr(">instrument failure: ct_open<"));
