@@ -45,6 +45,7 @@ of `INT32` and quality, and trips in an IED that also supplies an input. The res
 | The example, 21 kB | 0.02 s |
 | 231 MB with 1,057 IEDs (the example 151 times, with filler nodes), on a loaded machine | 3.2, 3.2 and 3.3 s, 1.2 GB; the listing 3.5 s |
 | Limits | 512 MB, 20 million tags, 1,000 values in a data set, 5,000 rows |
+| The fuzzer, over the file and the mapping | Nothing in 366,000 runs |
 | Re-saved variants | Of 23 of the SCD file, 21 give the same tables; an empty file and a NUL byte are refused. Of 52 of the mapping, 34 do, and the others change or remove a name or column, which the error names |
 
 `ScdImportTest` runs a daemon on imported tables: two streams with other layouts than 9-2LE, three reversed cores, one in 10 mA, positions within structures, and trips in another order than the terminals.
