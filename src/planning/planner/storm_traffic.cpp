@@ -7,6 +7,35 @@
 #include "planning/planner/substation_traffic.hpp"
 
 namespace wabp {
+namespace {
+
+/// Returns, for each LinkDirection, the largest load of the reports about any one silent station.
+std::vector<double> compute_report_loads_mbit_s(const Plan& plan, Router& router) {
+  std::vector<double> peak_loads_mbit_s(2 * plan.communication.links.size());
+  for (const ZoneConfig& zone : plan.zones) {
+    if (!zone.dead_station) {
+      continue;
+    }
+    const SubstationSet far_ends = get_far_substations(*zone.dead_station);
+    std::vector<double> rates_mbit_s;
+    for (const NodeId far_end : far_ends) {
+      rates_mbit_s.push_back(compute_report_rate_mbit_s(*zone.dead_station, far_end));
+    }
+    const std::vector<SiteIndex> senders = get_sites(plan, as_span(far_ends));
+    std::vector<SiteIndex> receivers = get_sites(plan, get_area(plan, zone.area).masters);
+    receivers.insert(receivers.end(), senders.begin(), senders.end());
+    boost::container::flat_map<LinkDirection, double> totals_mbit_s;
+    for (const SiteIndex receiver : receivers) {
+      for (const DirectedLoad& load : route_traffic(plan.communication, router, receiver, senders, rates_mbit_s)) {
+        double& peak_mbit_s = peak_loads_mbit_s[load.direction];
+        peak_mbit_s = std::max(peak_mbit_s, totals_mbit_s[load.direction] += load.load_mbit_s);
+      }
+    }
+  }
+  return peak_loads_mbit_s;
+}
+
+}  // namespace
 
 std::vector<LinkDirection> get_link_directions(const Plan& plan, NodeId sender, std::span<const LinkIndex> links) {
   std::vector<LinkDirection> directions;
@@ -52,7 +81,7 @@ std::vector<DirectedLoad> route_traffic(const CommunicationGraph& graph, Router&
 
 std::vector<double> compute_storm_loads_mbit_s(const Plan& plan) {
   Router router(plan.communication);
-  std::vector<double> loads_mbit_s(2 * plan.communication.links.size());
+  std::vector<double> loads_mbit_s = compute_report_loads_mbit_s(plan, router);
   for (const AreaConfig& area : plan.areas) {
     const std::vector<SiteIndex> sites = get_sites(plan, get_served_substations(area));
     const std::vector<double> rates_mbit_s = compute_storm_rates_mbit_s(plan, area);

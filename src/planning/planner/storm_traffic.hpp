@@ -23,7 +23,8 @@ std::vector<double> compute_storm_rates_mbit_s(const Plan& plan, const AreaConfi
 std::vector<DirectedLoad> route_traffic(const CommunicationGraph& graph, Router& router, SiteIndex root,
                                         std::span<const SiteIndex> sites, std::span<const double> rates_mbit_s);
 
-/// Returns the load of each LinkDirection with all areas in a storm at once.
+/// Returns the load of each LinkDirection with all areas in a storm at once and, if the dead-station stage is enabled,
+/// a disturbance beside one silent station.
 std::vector<double> compute_storm_loads_mbit_s(const Plan& plan);
 
 /// Returns the storm load of each link's busier direction, as a percentage of its bandwidth.

@@ -120,4 +120,12 @@ double compute_storm_rate_mbit_s(const Plan& plan, const PlanNode& substation, c
   return bytes_per_second * 8 / 1e6;
 }
 
+double compute_report_rate_mbit_s(const DeadStationConfig& station, NodeId far_end) {
+  DeadStationReport report;
+  report.readings.resize(std::ranges::count(station.far_terminals, far_end, &FarTerminal::substation));
+  const std::size_t size =
+      kPacketOverheadBytes + kHeaderSize + sizeof DeadStationReport::kTypeCode + get_encoded_size(report) + kMacSize;
+  return static_cast<double>(size) * (1000 / to_milliseconds(get_sample_interval(station))) * 8 / 1e6;
+}
+
 }  // namespace wabp

@@ -3,6 +3,7 @@
 #include "planning/planner/plan_file.hpp"
 #include "planning/planner/planner.hpp"
 #include "planning/planner/revision/plan_revision.hpp"
+#include "planning/planner/storm_traffic.hpp"
 #include "support/station_examples.hpp"
 
 namespace wabp {
@@ -36,6 +37,16 @@ TEST(DeadStationPlan, RevisionKeepsTheStageAndItsIdsAlsoWhileItIsDisabled) {
       revise_plan(disabled, input, {.constraints = first.constraints, .dead_station_delay = 300ms}, {});
   EXPECT_EQ(enabled.permanent_ids.zones, first.permanent_ids.zones);
   EXPECT_EQ(enabled.zones.back().dead_station->delay, 300ms);
+}
+
+TEST(DeadStationPlan, LinkLoadsIncludeTheReportsAboutOneSilentStation) {
+  Plan plan = make_dead_station_plan(import_grid(get_station_example_path("ring")));
+  std::vector<double> added_mbit_s = compute_storm_loads_mbit_s(plan);
+  set_dead_station_delay(plan, 0ms);
+  std::ranges::transform(added_mbit_s, compute_storm_loads_mbit_s(plan), added_mbit_s.begin(), std::minus());
+  EXPECT_GT(std::ranges::min(added_mbit_s), -1e-9);
+  // A stream is about 1.1 Mbit/s. No station has over five far ends, which each send to four others and two masters.
+  EXPECT_THAT(std::ranges::max(added_mbit_s), testing::AllOf(testing::Gt(2 * 1.0), testing::Lt(5 * 6 * 1.2)));
 }
 
 TEST(DeadStationPlan, FarTerminalsBehindADeltaWindingHaveItsClockNumber) {
