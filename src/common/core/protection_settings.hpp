@@ -31,7 +31,7 @@ inline constexpr ZoneSettings kDefaultDeadStationSettings{.pickup_milli_pu = 400
 inline constexpr Duration kMinDeadStationDelay = 50ms;
 inline constexpr Duration kMaxDeadStationDelay = 1000ms;
 /// Most terminals of one substation in a dead-station zone.
-inline constexpr std::size_t kMaxFarTerminalsPerSubstation = 16;
+inline constexpr std::size_t kMaxFarTerminalsPerSubstation = 8;
 
 /// Settings of one substation's direction elements and supervision.
 struct MeasurementSettings {

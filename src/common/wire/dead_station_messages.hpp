@@ -6,7 +6,8 @@
 
 namespace wabp {
 
-inline constexpr std::size_t kDeadStationSampleCount = 48;
+/// They span the time before a fault, and the delay twice: it restarts at each step of a current.
+inline constexpr std::size_t kDeadStationSampleCount = 76;
 /// A node that has sent nothing for this time is silent.
 inline constexpr Duration kStationSilenceTimeout = 150ms;
 /// The ticks that can decide a window lie between these times after its start. Before the first, the phasor filter does
@@ -19,6 +20,9 @@ constexpr std::chrono::milliseconds get_sample_interval(const DeadStationConfig&
   return std::max(8ms, std::chrono::ceil<std::chrono::milliseconds>(station.delay / 32));
 }
 
+/// DeadStationSample::kHasStepBit compares a sample with the latest that is at least this much older.
+inline constexpr Duration kStepComparisonAge = 16ms;
+
 /// The sum of one substation's DeadStationConfig::far_terminals at one tick, rotated by their clock numbers.
 struct DeadStationSample {
   static constexpr std::uint8_t kIsMeasuredBit = 1U << 0U;
@@ -30,6 +34,8 @@ struct DeadStationSample {
   static constexpr std::uint8_t kHasUnreliableOutflowBit = 1U << 3U;
   /// A breaker is open, or has just closed.
   static constexpr std::uint8_t kMayEnergizeBit = 1U << 4U;
+  /// The current in a phase of one terminal has changed, as it does when a fault begins, evolves or ends.
+  static constexpr std::uint8_t kHasStepBit = 1U << 5U;
   static constexpr double kVoltageUnitsPerPu = 100;
 
   std::uint8_t flags = 0;

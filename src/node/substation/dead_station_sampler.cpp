@@ -15,6 +15,11 @@ constexpr double kMinReportedChangePu = 0.04;
 constexpr Duration kReportLeadTime = 32ms;
 /// The first operating sample can follow the first changed one by this much.
 constexpr Duration kMaxRiseTime = 16ms;
+/// A step exceeds this share of a terminal's largest phase current, and the minimum. A generator's decay and an
+/// off-nominal frequency change a fault's current by less within kStepComparisonAge.
+constexpr double kMinStepShare = 0.1;
+constexpr double kMinCurrentStepPu = 0.05;
+constexpr double kMinVoltageStepPu = 0.005;
 
 Phasor compute_negative_sequence(const ThreePhase& phasors) {
   return compute_positive_sequence({phasors[0], phasors[2], phasors[1]});
@@ -96,14 +101,39 @@ bool DeadStationSampler::has_undervoltage(const Terminal& terminal, const ThreeP
   return false;
 }
 
+bool DeadStationSampler::has_step(const Reading& earlier, const Reading& later) {
+  // Saturation changes the reading of a steady current. A step of the true current changes the voltage drop alike.
+  if ((earlier.may_be_saturated || later.may_be_saturated) && earlier.voltage && later.voltage &&
+      earlier.is_closed == later.is_closed) {
+    const double drop_pu = 1 - std::max(get_min_magnitude(*earlier.voltage), get_min_magnitude(*later.voltage));
+    return !std::ranges::equal(*earlier.voltage, *later.voltage, [&](Phasor before, Phasor after) {
+      return std::abs(get_magnitude(after) - get_magnitude(before)) <=
+             std::max(kMinVoltageStepPu, kMinStepShare * drop_pu);
+    });
+  }
+  return !std::ranges::equal(earlier.core_currents, later.core_currents, [](const auto& before, const auto& after) {
+    return get_max_magnitude(subtract_phasors(after, before)) <=
+           std::max(kMinCurrentStepPu, kMinStepShare * std::max(get_max_magnitude(before), get_max_magnitude(after)));
+  });
+}
+
+bool DeadStationSampler::add_reading(Terminal& terminal, const Reading& reading) const {
+  const Reading earlier = terminal.readings[interval_ < kStepComparisonAge ? 0 : 1];
+  terminal.readings = {terminal.readings[1], reading};
+  return earlier.tick != Tick{} && has_step(earlier, reading);
+}
+
 void DeadStationSampler::add_sample(const Measurement& measurement, std::span<const TerminalRecord> records) {
   DeadStationSample sample{.flags = DeadStationSample::kIsMeasuredBit | DeadStationSample::kIsUsableBit};
   SequenceCurrents currents{};
   Phasor highest_voltage;
   report_.readings.clear();
   has_single_core_ = false;
-  for (const Terminal& terminal : terminals_) {
+  for (Terminal& terminal : terminals_) {
     const TerminalRecord& record = records[terminal.index];
+    Reading reading{.tick = measurement.tick,
+                    .may_be_saturated = record.may_be_saturated(),
+                    .is_closed = record.has_flag(TerminalFlag::breaker_closed)};
     const bool has_two_cores = record.cores.has_value();
     has_single_core_ |= record.is_usable() && !has_two_cores;
     if (!record.is_usable() || !has_two_cores) {
@@ -112,16 +142,19 @@ void DeadStationSampler::add_sample(const Measurement& measurement, std::span<co
     for (const std::size_t core : {0, 1}) {
       const bool is_other = core == 1 && has_two_cores && record.cores->other_currents;
       const ThreePhase phases = decode_currents(is_other ? *record.cores->other_currents : record.currents);
+      reading.core_currents[core] = phases;
       currents[2 * core] += compute_positive_sequence(phases) * terminal.rotation;
       currents[2 * core + 1] += compute_negative_sequence(phases) * std::conj(terminal.rotation);
     }
     sample.flags |= find_terminal_flags(record);
     const BusMeasurement& bus = measurement.get_terminal_bus(terminal.index, terminal.bus_index);
     if (record.is_usable() && bus.is_valid) {
+      reading.voltage = bus.voltage;
       sample.flags |= has_undervoltage(terminal, bus.voltage, records) ? DeadStationSample::kHasUndervoltageBit : 0;
       highest_voltage = std::ranges::max(highest_voltage, compute_positive_sequence(bus.voltage) * terminal.rotation,
                                          {}, get_magnitude);
     }
+    sample.flags |= add_reading(terminal, reading) ? DeadStationSample::kHasStepBit : 0;
     report_.readings.push_back({record.terminal, record.direction, record.flags, record.currents});
     report_.readings.back().currents.overcurrent_phases = 0;
   }
@@ -142,7 +175,7 @@ void DeadStationSampler::append_sample(Tick tick, const DeadStationSample& sampl
     change_pu = std::max(change_pu, get_magnitude(currents[index] - recent_currents_.front()[index]));
   }
   changes_ <<= shift;
-  changes_[0] = change_pu > kMinReportedChangePu &&
+  changes_[0] = (change_pu > kMinReportedChangePu || sample.has_flag(DeadStationSample::kHasStepBit)) &&
                 samples[samples.size() - 1 - recent_currents_.size()].has_flag(DeadStationSample::kIsMeasuredBit);
   std::shift_left(recent_currents_.begin(), recent_currents_.end(), 1);
   recent_currents_.back() = currents;

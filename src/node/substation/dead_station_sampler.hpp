@@ -26,6 +26,14 @@ class DeadStationSampler {
   bool has_single_core() const { return has_single_core_; }
 
  private:
+  /// What a step is detected in.
+  struct Reading {
+    Tick tick;
+    std::array<ThreePhase, 2> core_currents{};
+    std::optional<ThreePhase> voltage;
+    bool may_be_saturated = false;
+    bool is_closed = false;
+  };
   struct Terminal {
     const TerminalConfig* config = nullptr;
     /// In SubstationConfig::terminals and ::buses.
@@ -34,6 +42,8 @@ class DeadStationSampler {
     /// The indexes of all terminals at its end of the line.
     std::vector<std::size_t> end_indexes;
     Phasor rotation;
+    /// Those of the two previous samples, oldest first.
+    std::array<Reading, 2> readings{};
   };
   /// For each core, the positive and the negative sequence.
   using SequenceCurrents = std::array<Phasor, 4>;
@@ -42,6 +52,9 @@ class DeadStationSampler {
 
   static bool has_undervoltage(const Terminal& terminal, const ThreePhase& voltage,
                                std::span<const TerminalRecord> records);
+  static bool has_step(const Reading& earlier, const Reading& later);
+  /// Stores `reading`, and returns whether it has a step.
+  bool add_reading(Terminal& terminal, const Reading& reading) const;
   void append_sample(Tick tick, const DeadStationSample& sample, const SequenceCurrents& currents);
 
   std::chrono::milliseconds interval_;

@@ -129,7 +129,7 @@ void add_dead_station(const FaultHistory& fault, const DeadStationConfig& statio
   }
   explanation["rule"].clear();
   explanation["dead_station"] = fault.catalog->get_node_name(station.substation);
-  explanation["onset_time"] = format_time(fault.window.start - station.delay);
+  explanation["delay_start_time"] = format_time(fault.window.start - station.delay);
   explanation["dead_station_delay_ms"] = to_milliseconds(station.delay);
   explanation["refused_zones"] = refused_zones;
 }

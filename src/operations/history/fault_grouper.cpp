@@ -109,8 +109,10 @@ void join_dead_station_rows(RowMembers& rows) {
   }
   std::ranges::sort(stages, std::greater(), [](const auto& stage) { return get_sort_key(stage.first->window); });
   for (const auto& [stage, station] : stages) {
-    const Timestamp earliest_start =
-        stage->window.start - station->delay - stage->catalog->get_area().timing.window_length;
+    // The delay can have restarted, up to one delay after the onset. get_context_range() limits the distance.
+    const Timestamp earliest_start = stage->window.start -
+                                     std::min<Duration>(2 * station->delay, kMaxContinuationTime) -
+                                     stage->catalog->get_area().timing.window_length;
     for (auto row = rows.begin(); row != rows.end();) {
       const Window& window = row->first->window;
       if (window.stage == 1 && window.start >= earliest_start &&

@@ -20,6 +20,8 @@ constexpr std::int64_t kMinSectorCosinePercent = 34;
 constexpr std::int64_t kMinPolarizingVoltage = 70;
 /// Within kMinDeadStationEvidenceAge of a fault's end, its phasor has lost 15% or more.
 constexpr std::int64_t kMinRemainingPercent = 90;
+/// One step of a current takes this long to pass through the phasor filter.
+constexpr Duration kStepRiseTime = 24ms;
 constexpr std::uint8_t kMaxSampleExponent = kCurrentBits - 7;
 
 IntegerPhasor decode_sequence(const DeadStationSample& sample, std::size_t core, bool is_negative) {
@@ -45,12 +47,15 @@ class DeadStationEvaluation {
     while (is_complete_ && first > 0 && is_operating(first - 1)) {
       --first;
     }
-    if (is_due(first, kMinDeadStationEvidenceAge) && is_sudden_fault(first)) {
-      return {.is_trip = true, .window = make_window(first)};
+    const std::optional<std::size_t> start = find_delay_start(first);
+    if (start && is_due(*start, kMinDeadStationEvidenceAge) && is_sudden_fault(first)) {
+      return {.is_trip = true, .window = make_window(*start)};
     }
     for (std::size_t index = 0; index < kDeadStationSampleCount; ++index) {
       if (is_due(index, 0ms) && may_be_inception(index) && !is_energization(index)) {
-        return {.window = make_window(index), .reason = find_refusal_reason(index)};
+        // The refusal of a fault whose delay has restarted waits for that delay.
+        const bool has_restarted = start > std::max(first, index) && first <= index + kReferenceDistance;
+        return {.window = make_window(has_restarted ? *start : index), .reason = find_refusal_reason(index)};
       }
     }
     return {};
@@ -60,6 +65,32 @@ class DeadStationEvaluation {
   Window make_window(std::size_t index) const {
     const Tick sample_tick = tick_ - get_sample_interval(station_) * static_cast<int>(kNewestSample - index);
     return {zone_.id, kDeadStationStage, sample_tick + std::chrono::ceil<std::chrono::milliseconds>(station_.delay)};
+  }
+
+  /// Returns the sample from which the delay counts: `first`, or the last with a step that is not the onset's own. Such
+  /// a step may end one fault while another continues. One that is over a delay after `first` ends the stage, because
+  /// an earlier tick may have given a window.
+  std::optional<std::size_t> find_delay_start(std::size_t first) const {
+    if (first < 2 * kReferenceDistance || first > kNewestSample) {
+      return std::nullopt;
+    }
+    const auto has_step = [this](std::size_t index) { return count_flags(index, DeadStationSample::kHasStepBit) > 0; };
+    const auto get_duration = [this](std::size_t from, std::size_t until) {
+      return get_sample_interval(station_) * static_cast<int>(until - from);
+    };
+    std::size_t onset = first;
+    while (onset > first - kReferenceDistance && has_step(onset - 1)) {
+      --onset;
+    }
+    std::size_t last_step = kNewestSample;
+    while (last_step > first && !has_step(last_step)) {
+      --last_step;
+    }
+    const Duration comparison_age = std::max<Duration>(kStepComparisonAge, get_sample_interval(station_));
+    if (last_step == first || get_duration(onset, last_step) < kStepRiseTime + comparison_age) {
+      return first;
+    }
+    return get_duration(first, last_step) <= station_.delay ? std::optional(last_step) : std::nullopt;
   }
 
   /// Returns whether the reports' tick can judge an onset at the sample `index`.

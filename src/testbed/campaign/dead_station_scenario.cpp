@@ -49,8 +49,10 @@ class SilentEpisodeWriter {
               {"kind", builder_.draw_choice({"ct_open", "ct_reversed", "vt_fuse"})},
               {"duration_ms", 900}});
     }
-    const int kind = builder_.draw_integer(0, 9);
-    if (kind < 5) {
+    const int kind = builder_.draw_integer(0, 13);
+    if (kind >= 10) {
+      add_fault_pair(at_ms, station.substation);
+    } else if (kind < 5) {
       // Half of these end in the last 20 ms of the delay.
       const int clearing_ms =
           builder_.draw_integer(builder_.draw_choice({60, kDeadStationDelayMs - 20}), kDeadStationDelayMs);
@@ -101,6 +103,27 @@ class SilentEpisodeWriter {
 
   void add_fault(int at_ms, NodeId station, toml::table keys) {
     add_element_fault(at_ms, *draw_item(list_elements(station, std::nullopt)), std::move(keys));
+  }
+
+  /// Two faults that overlap or nearly do. The station's relays clear each within the delay, but not both.
+  void add_fault_pair(int at_ms, NodeId station) {
+    std::vector<const ZoneConfig*> elements = list_elements(station, std::nullopt);
+    const char* type = builder_.draw_choice({"ag", "bc", "abc"});
+    const bool has_same_type = builder_.draw_bernoulli(0.5);
+    int clearing_ms = builder_.draw_integer(40, kDeadStationDelayMs);
+    for (int count = 0; count < 2; ++count) {
+      const ZoneConfig* zone = draw_item(elements);
+      std::erase(elements, zone);
+      toml::table keys{{"local_clear_ms", clearing_ms}};
+      if (has_same_type) {
+        keys.insert("type", type);
+      }
+      add_element_fault(at_ms, *zone, std::move(keys));
+      const int lag_ms = std::max(1, clearing_ms + builder_.draw_integer(builder_.draw_choice({-100, -20}), 10));
+      at_ms += lag_ms;
+      clearing_ms = builder_.draw_integer(std::clamp(kDeadStationDelayMs + 30 - lag_ms, 40, kDeadStationDelayMs),
+                                          kDeadStationDelayMs);
+    }
   }
 
   /// Without the far end's own trips, a fault behind it outlasts the delay.

@@ -35,14 +35,13 @@ class DeadStationCheck {
         report_stage(demand);
       }
     }
-    const TimeSet faulted_times(fault_spans);
     for (const IndexedWindow* window : windows_) {
       for (const CommandResult& execution : window->second.executions) {
-        check_justification(window->first, execution, faulted_times);
+        check_justification(window->first, execution, fault_spans);
         check_evidence(window->first, execution);
       }
     }
-    for (const TimeSpan& span : faulted_times.get_spans()) {
+    for (const TimeSpan& span : fault_spans) {
       check_single_window(span);
     }
   }
@@ -97,10 +96,11 @@ class DeadStationCheck {
     return span.widen_by(kMaxStartOffset, kMaxStartOffset).contains(window.start - station_.delay);
   }
 
-  void check_justification(const Window& window, const CommandResult& execution, const TimeSet& faulted_times) {
+  void check_justification(const Window& window, const CommandResult& execution,
+                           const std::vector<TimeSpan>& fault_spans) {
     const Timestamp time = execution.true_time;
-    // The evidence may be as old as the window's start.
-    const bool has_outlasted_delay = std::ranges::any_of(faulted_times.get_spans(), [&](const TimeSpan& span) {
+    // Faults that overlap do not add up. The evidence may be as old as the window's start.
+    const bool has_outlasted_delay = std::ranges::any_of(fault_spans, [&](const TimeSpan& span) {
       return std::min(span.until, time) > span.from + station_.delay && belongs_to(window, span) &&
              span.until + analysis_.get_host_clock_tolerance(zone_.id) >= window.start;
     });
@@ -151,7 +151,8 @@ class DeadStationCheck {
 
   void check_single_window(TimeSpan span) {
     const auto is_executed = [&](const IndexedWindow* window) {
-      return !window->second.executions.empty() && belongs_to(window->first, {span.from, span.from});
+      return !window->second.executions.empty() &&
+             belongs_to(window->first, {span.from, std::max(span.from, span.until - station_.delay)});
     };
     if (std::ranges::count_if(windows_, is_executed) > 1) {
       add_violation(report_, Promise::p2, "breakers executed two windows of {} for the fault at {}", zone_.name,

@@ -177,6 +177,10 @@ TEST(CodecTest, StoresAnInterlockWaitOnlyIfThereWasOne) {
   EXPECT_EQ(Decoder(bytes).read_value<CommandEntry>(), entry);
 }
 
+TEST(CodecTest, LargestDeadStationReportFitsADatagram) {
+  EXPECT_LE(encode_message(make_largest<DeadStationReport>()).size(), kMaxPayloadSize);
+}
+
 TEST(CodecTest, LargestCommandFitsARelayRequest) {
   const auto request = make_largest<RelayRequest>();
   EXPECT_LE(encode_message(request).size(), kMaxPayloadSize);

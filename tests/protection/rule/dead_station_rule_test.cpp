@@ -11,7 +11,7 @@ class DeadStationRule : public testing::Test {
  protected:
   static constexpr Tick kReportTick{8000ms};
   /// 256 ms before kReportTick.
-  static constexpr std::size_t kOnset = 15;
+  static constexpr std::size_t kOnset = kDeadStationSampleCount - 33;
   static constexpr std::size_t kEnd = kDeadStationSampleCount;
 
   DeadStationRule() {
@@ -42,6 +42,12 @@ class DeadStationRule : public testing::Test {
     set_samples(1, from, until, current_pu, true);
   }
 
+  void add_step(std::size_t from, std::size_t until) {
+    for (DeadStationSample& sample : std::span(reports[1].samples).subspan(from, until - from)) {
+      sample.flags |= DeadStationSample::kHasStepBit;
+    }
+  }
+
   RuleResult evaluate_reports() const {
     return evaluate_dead_station(zone, zone.settings, kReportTick, {&reports[0], &reports[1]});
   }
@@ -63,6 +69,28 @@ TEST_F(DeadStationRule, WindowStartsOneDelayAfterTheFirstOperatingSample) {
             (RuleResult{.is_trip = true, .window = Window{zone.id, kDeadStationStage, kReportTick - 6ms}}));
 }
 
+TEST_F(DeadStationRule, StepOfTheOnsetKeepsTheWindowAndALongerOneRestartsTheDelay) {
+  add_fault();
+  add_step(kOnset - 1, kOnset + 4);
+  EXPECT_TRUE(evaluate_reports().is_trip);
+  add_step(kOnset + 4, kOnset + 5);
+  EXPECT_FALSE(evaluate_reports().is_trip);
+  EXPECT_EQ(evaluate_reports().window, (Window{zone.id, kDeadStationStage, kReportTick - 6ms + 32ms}));
+}
+
+TEST_F(DeadStationRule, WindowStartsOneDelayAfterTheLastStep) {
+  add_fault(kOnset - 31);
+  add_step(kOnset - 3, kOnset + 1);
+  EXPECT_EQ(evaluate_reports(),
+            (RuleResult{.is_trip = true, .window = Window{zone.id, kDeadStationStage, kReportTick - 6ms}}));
+}
+
+TEST_F(DeadStationRule, StepAfterTheFirstDelayGivesNoSecondWindow) {
+  add_fault(kOnset - 33);
+  add_step(kOnset, kOnset + 1);
+  EXPECT_FALSE(evaluate_reports().is_trip);
+}
+
 TEST_F(DeadStationRule, FarEndThatHearsTheStationPreventsTripAndRefusal) {
   add_fault();
   reports[1].is_station_heard = true;
@@ -78,8 +106,8 @@ TEST_F(DeadStationRule, MissingReportIsRefused) {
 }
 
 TEST_F(DeadStationRule, InterruptionOfOneSampleIsRefused) {
-  add_fault(kOnset, 30);
-  add_fault(31);
+  add_fault(kOnset, kOnset + 15);
+  add_fault(kOnset + 16);
   EXPECT_FALSE(evaluate_reports().is_trip);
   EXPECT_TRUE(evaluate_reports().window);
 }
@@ -131,8 +159,9 @@ TEST_F(DeadStationRule, DifferentialThatBeginsDuringAnExternalFaultDoesNotTrip) 
 }
 
 TEST_F(DeadStationRule, GradualDifferentialOfASwingDoesNotTrip) {
-  for (std::size_t index = 0; index < kEnd; ++index) {
-    set_samples(0, index, index + 1, std::polar(0.25 * static_cast<double>(index), -std::numbers::pi / 4),
+  constexpr std::size_t kSwingStart = kOnset - 15;
+  for (std::size_t index = kSwingStart; index < kEnd; ++index) {
+    set_samples(0, index, index + 1, std::polar(0.25 * static_cast<double>(index - kSwingStart), -std::numbers::pi / 4),
                 index >= kOnset);
   }
   EXPECT_FALSE(evaluate_reports().is_trip);
@@ -143,8 +172,8 @@ TEST_F(DeadStationRule, ReducedExportAfterAClearedFaultDoesNotTripWithAFailedVt)
   set_samples(1, 0, kOnset, -1.5, false);
   add_fault();
   ASSERT_TRUE(evaluate_reports().is_trip);
-  set_samples(0, 40, kEnd, -2, true);
-  set_samples(1, 40, kEnd, 0, false);
+  set_samples(0, kEnd - 8, kEnd, -2, true);
+  set_samples(1, kEnd - 8, kEnd, 0, false);
   EXPECT_FALSE(evaluate_reports().is_trip);
 }
 

@@ -1,6 +1,5 @@
 #include <fmt/core.h>
 
-#include "support/expected_failure.hpp"
 #include "support/station_examples.hpp"
 #include "testbed/campaign/campaign.hpp"
 #include "testbed/simulation/simulated_run.hpp"
@@ -133,6 +132,34 @@ TEST_F(DeadStation, StationThatItsRelaysClearAtTheEndOfTheDelayIsNotTripped) {
   }
 }
 
+TEST_F(DeadStation, CutOffStationIsNotTrippedByTwoFaultsThatItsRelaysEachClearWithinTheDelay) {
+  for (const auto& [first_ms, lag_ms, second_ms] :
+       {std::tuple{200, 200, 100}, {200, 210, 100}, {200, 120, 200}, {40, 25, 250}, {245, 240, 245}}) {
+    simulate_events(
+        fmt::format("{{at_ms = 100, action = 'cut', target = 'Easton'}},"
+                    "{{at_ms = 500, action = 'fault', element_name = 'EAS-FEN', type = 'abc', local_clear_ms = {}}},"
+                    "{{at_ms = {}, action = 'fault', element_name = 'LIN-EAS', type = 'abc', local_clear_ms = {}}}",
+                    first_ms, 500 + lag_ms, second_ms));
+    ASSERT_EQ(run.record.grid.faults.size(), 2);
+    EXPECT_THAT(list_tripped_breakers(), testing::IsEmpty()) << first_ms << ", " << lag_ms;
+  }
+}
+
+TEST_F(DeadStation, DelayRestartsWhenAFarEndOpensOrTheFaultEvolves) {
+  for (const std::string keys : {"local_clear_ms = 70", "evolve_to = 'abc', evolve_after_ms = 60"}) {
+    simulate_events(
+        "{at_ms = 100, action = 'dc_loss', target = 'Fenwick', duration_ms = 1200},"
+        "{at_ms = 500, action = 'fault', element_name = 'DAL-FEN', type = 'ag', " +
+        keys + "}");
+    EXPECT_EQ(get_stage().outcome, FaultOutcome::on_time) << keys;
+    EXPECT_GT(get_fault_duration(), 60ms + 250ms) << keys;
+    run.record.final_logs.back().for_each_entry([&](const LogEntry& entry, ByteSpan /*bytes*/) {
+      const auto* refusal = std::get_if<RefusalEntry>(&entry);
+      EXPECT_FALSE(refusal != nullptr && refusal->refusal.window.stage == kDeadStationStage) << keys;
+    });
+  }
+}
+
 TEST_F(DeadStation, StationThatAnyOneNodeHearsIsNotTripped) {
   const std::array<std::string, 4> nodes{"holder", "standby", "Dalton", "Easton"};
   for (const std::string& listener : nodes) {
@@ -161,6 +188,16 @@ TEST_F(DeadStation, CheckerRejectsATripOfAShortFaultOrOfAStationThatWasHeard) {
   EXPECT_THAT(get_violations(), testing::HasSubstr("heard that station"));
 }
 
+TEST_F(DeadStation, CheckerRejectsATripOfTwoShortFaultsThatOverlap) {
+  simulate_events(make_dead_fault("Fenwick", "FEN230") +
+                  "{at_ms = 500, action = 'fault', element_name = 'DAL-FEN', type = 'ag', position = 0.5}");
+  std::vector<InjectedFault>& faults = run.record.grid.faults;
+  ASSERT_EQ(faults.size(), 2);
+  faults[0].periods[0].until = faults[0].periods[0].from + 200ms;
+  faults[1].periods[0].from += 150ms;
+  EXPECT_THAT(get_violations(), testing::HasSubstr("but no fault of that station had lasted for 250 ms"));
+}
+
 TEST_F(DeadStation, CheckerDerivesTheFarEndsFromThePlant) {
   simulate_events(make_dead_fault("Fenwick", "FEN230"));
   Topology& topology = run.record.description->topology;
@@ -183,21 +220,6 @@ TEST(DeadStationCampaign, StageTripsDeadStationsAndNoSilentOnes) {
   const CampaignRun silent = execute_campaign_run(options, 1);
   EXPECT_THAT(silent.failures, testing::IsEmpty());
   EXPECT_EQ(silent.dead_stations.fault_count, 0);
-}
-
-TEST(CutOffStation, IsNotTrippedByTwoFaultsThatItsRelaysEachClearWithinTheDelay) {
-  const Scenario scenario = parse_scenario(
-      fmt::format("duration_ms = 1500\ngrid.case = '{}'\nprotection.dead_station_delay_ms = 250\n"
-                  "event = [{{at_ms = 100, action = 'cut', target = 'Easton'}},"
-                  "{{at_ms = 500, action = 'fault', element_name = 'EAS-FEN', type = 'abc', local_clear_ms = 200}},"
-                  "{{at_ms = 700, action = 'fault', element_name = 'LIN-EAS', type = 'abc', local_clear_ms = 100}}]",
-                  get_station_example_path("ring").string()),
-      "two_faults.toml");
-  const RunRecord record = simulate_scenario(scenario, make_plan(scenario)).record;
-  ASSERT_EQ(record.grid.faults.size(), 2);
-  expect_known_failure("the dead-station stage takes two faults for one", [&] {
-    EXPECT_EQ(std::ranges::count(record.grid.breaker_operations, TripOrigin::wabp, &BreakerOperation::origin), 0);
-  });
 }
 
 }  // namespace
