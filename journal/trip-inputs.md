@@ -19,31 +19,37 @@ In shadow mode no timer ran at all. A spurious initiation, however, is the class
 The request costs about ten datagrams for each end of a fault. The proof is taken at the edge, while all ends still feed: later, a weak stuck end may be under the pickup.
 The timer is created only after two thirds of the timeout, and only if a faulted pole still conducts. A normal clearing thus leaves no timer, and none of its many refusal paths runs.
 
-## An input that sticks during its own zone's fault
+## One input cannot be verified by measurements
 
-The first version took that for a relay whose trip wire is broken. A review showed that one failed input then tripped a healthy bus while the sound breaker waited for its trip.
-The campaign had drawn no such input.
+Three batches of fresh seeds had each found another healthy trip, and each had added a condition on the other breakers of the zone. All of them failed for one reason:
+**a stuck breaker and a breaker that nobody has tripped give the same currents, voltages and positions.** Whatever the other ends do, they can do it while this end's relay is slow or has failed.
+Measurements prove that the zone is faulted, but not that this breaker was tripped, nor when. Only a second signal can.
 
 | Option | Verdict |
 |---|---|
-| A retrip at the input | Rejected: it trips three poles without a command |
-| A second input, of this or another breaker | Rejected: one relay's signal can feed several, and the records carry no far inputs |
-| Another breaker of the zone must have opened, before wabp's own trip and half a timeout before the stage | Chosen |
+| The input and an opening of another breaker (the former rule) | Removed. A far end that opens alone tripped the stage, which P6 had to exclude. A spurious input advanced the stage of a stuck breaker (seed 9021), which the campaign had to avoid. A zone with one closed breaker had no early stage |
+| The timer counts from the other breaker's opening | Rejected: the same healthy trip, 50 ms later |
+| A retrip at the input, and the timer from the retrip | Rejected: it trips three poles without a command, and breaks P1 |
+| A contact and its complement | Rejected: GOOSE has no wire to break, so the complement is the same signal twice |
+| Fixed pairs of inputs | Rejected: more configuration for no more security. Two main relays with one signal each would need a pair across them |
+| Any two of a breaker's inputs, and the timer counts from the later edge | Chosen |
 
-Of 72 faults with an input that stuck 0 to 90 ms after the inception, the checker reported 31 healthy trips before and none after. The 72 with a stuck breaker
-cleared in the same time (median 194 ms, largest 206). The ends now request records until a breaker opens, for about 30 ms more.
+If one input is wrong at any time, the other's edge is a real trip, and the timer starts no earlier than that. No timing argument is left. The earlier edge must still lie within the fault,
+so an input that stuck before it does not count, and two failures trip only if both begin during one fault of that breaker's zone. A breaker with one input, or with one signal listed twice,
+is a configuration error. The price is a second signal for each breaker, and that a failed input leaves the timer to wabp's own trip.
 
-One open breaker was not enough: in 1 of 48 campaign runs (seed 6042) a bay of a faulted bus opened for its own fault. No other breaker may now still have an overcurrent.
-In 1 of 36 more (seed 7029) the far end's current ended while its breaker stayed closed, just after a nearby line had been cleared. A pole now counts as open only at a bus that has its voltage.
+The differential and the interlock stay, as the current detector of a numerical relay does: they stop two inputs that a relay test asserts together.
+The simulator has two inputs for each breaker, and a failure affects one of them. The campaign now also fails the input of a stuck breaker during its fault.
 
-**What remains.** If the breaker is stuck too, a spurious input can advance its stage by up to half the timeout, less an interrupting time. A zone whose only closed breaker sticks waits for wabp's own trip.
-Without the differential an input starts nothing, although a conventional relay would.
+**Former attempts,** all removed. Of 72 faults with an input that stuck 0 to 90 ms after the inception, the first version tripped 31 healthy buses. "Another breaker has opened" stopped those, but in
+seed 6042 a bay of a faulted bus opened for its own fault. "And no third has an overcurrent" failed in seed 7029, where the far end lost its source. "At a bus with voltage" failed in 9021.
 
-## A residual reading in an open pole
+## Current in a pole that had opened
 
-In 1 of 36 campaign runs (seed 8016) a single-pole clearing at a ring bus tripped the stage. The open pole still read 0.145 pu, beside 1 pu of load in the others.
-The source of that reading was not traced. A CT's subsidence current is likely: the timer is created after the interruption, and so lacks the peak that identifies one.
-An input now starts no timer while a faulted pole has under half the current of each other pole. If that pole is stuck, wabp's own trip starts the timer.
+In seed 8016 a single-pole clearing at a ring bus tripped the stage, and a guard was added: no timer while a faulted pole has under half the current of the others. The guess was a CT's subsidence current.
+It was wrong. A trace shows a steady sinusoid of 0.19 pu without harmonics, from 30 ms after the interruption. The simulator was returning the adjacent line to service, and closed every breaker of the group,
+including the open pole of this one. A pole that conducts again 30 ms after its interruption, under a standing trip, has failed, so the stage was right. The simulator now leaves
+an open pole to its recloser, and the guard is removed. It had also delayed the stage of a stuck pole with a weak infeed.
 
 ## Shadow mode
 
@@ -54,8 +60,3 @@ An area's `shadow off` used to lift a zone's shadow mode, which only rollouts ga
 `spec/shadow.pml` checks all three rules (64,298 states), and fails without each.
 
 The stored record had no free bit for `is_from_trip_input`. It uses that of `rising_current`, which a breaker digest excludes.
-
-## Open
-
-Seeds 9000 to 9035 of `backup_duty` with two cores (1,778 faults) have two violations, and no test yet. In 9021 a spurious input advanced the stage of a breaker that was stuck.
-In 9026 a fault that lasted 123 ms, beside two others, read `cleared_by_main` with a delay of 100 ms.

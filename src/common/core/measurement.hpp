@@ -66,6 +66,8 @@ struct CoreMeasurement {
 
 /// The trip signals of other relays for one breaker, with one bit for each input.
 struct TripInputs {
+  /// A breaker has no input or at least this many, which must agree on a trip.
+  static constexpr std::size_t kMinCount = 2;
   static constexpr std::size_t kMaxCount = 8;
 
   std::uint8_t configured = 0;

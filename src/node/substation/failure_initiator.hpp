@@ -3,13 +3,12 @@
 #include "node/substation/local_zone.hpp"
 #include "node/substation/order_receiver.hpp"
 #include "node/substation/station_services.hpp"
-#include "protection/rule/opening_detector.hpp"
 
 namespace wabp {
 
 /// Starts the breaker-failure timers of one area's zones for trips that wabp has not sent: those of main protection,
-/// and its own in shadow mode. A trip input counts only once the substation has proven, by the fault rule and the
-/// persistence interlock, that a zone of its breaker is faulted, and another breaker of that zone has opened. See
+/// and its own in shadow mode. A trip of main protection needs two trip inputs, and counts only once the substation has
+/// proven, by the fault rule and the persistence interlock, that a zone of its breaker is faulted. See
 /// journal/trip-inputs.md.
 class FailureInitiator {
  public:
@@ -32,9 +31,6 @@ class FailureInitiator {
     TripPhases phases;
     bool is_partial = false;
     bool is_from_shadow_trip = false;
-    OpeningDetector openings{};
-    /// When another breaker of the zone opened, which confirms the trip input.
-    std::optional<Tick> confirmed_tick{};
   };
   /// A breaker of a line, transformer or bus zone.
   struct Member {
@@ -42,28 +38,27 @@ class FailureInitiator {
     /// In ZoneConfig::terminals and SubstationConfig::terminals.
     std::size_t record_index = 0;
     std::size_t terminal_index = 0;
-    /// The edge of the trip input or, without a valid input, the shadow trip.
-    std::optional<Tick> trip_tick;
+    /// That of the trip inputs or, without valid inputs, the shadow trip.
+    std::optional<MainTrip> trip;
     std::optional<ProvenFault> fault;
     bool has_input = false;
-    /// The trip at `trip_tick` has started the timer, or never will.
+    /// The records show that `trip` was not for this zone.
+    bool was_healthy_at_trip = false;
+    /// `trip` has started the timer, or never will.
     bool is_finished = true;
   };
 
   void update_member(Member& member, Tick tick, Timestamp now);
   /// Examines the latest ticks with all records of the zone. Sets Member::fault or Member::is_finished if they decide.
   void prove_fault(Member& member, Tick tick);
-  /// Examines the latest tick with all records of the zone. Sets ProvenFault::confirmed_tick or Member::is_finished if
-  /// it decides.
-  void confirm_trip(Member& member, ProvenFault& fault, Tick tick);
-  /// Returns whether another breaker than the member's has opened in `evidence`, and no other has an overcurrent.
-  bool track_openings(const Member& member, const Evidence& evidence, OpeningDetector& openings) const;
   /// Returns false unless `evidence_` now has every record of `zone` at `tick`.
   bool collect_evidence(const LocalZone& zone, Tick tick);
   /// Returns nullopt unless `breakers` has the member's, and that reads closed in `evidence`.
   std::optional<ProvenFault> make_fault(const Member& member, const Window& window, const Evidence& evidence,
                                         std::span<const TerminalId> breakers) const;
-  void start_timer(Member& member, const ProvenFault& fault, Tick started_at, Tick tick);
+  /// Returns whether the member's breaker also bounds a line that is not proven to have been healthy at its trip.
+  bool may_trip_be_for_other_line(const Member& member) const;
+  void start_timer(const Member& member, const ProvenFault& fault, Tick started_at, Tick tick);
 
   StationServices& station_;
   const OrderReceiver& order_receiver_;

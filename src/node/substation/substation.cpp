@@ -251,7 +251,7 @@ bool Substation::is_replaceable() const {
       (station_.monitor.is_picked_up() || std::ranges::any_of(members_, &AreaMember::has_unconfirmed_suspect)) &&
       !station_.monitor.has_bad_quality();
   // A replacement with other breakers must not report the same window with another digest.
-  return !is_disturbed && !station_.monitor.has_breaker_digest() && !station_.trip_inputs.has_edge() &&
+  return !is_disturbed && !station_.monitor.has_breaker_digest() && !station_.trip_inputs.has_trip() &&
          std::ranges::none_of(members_, [&](const auto& member) {
            return member->has_waiting_command() ||
                   member->has_executed_since(now_ - station_.config.measurement.breaker_failure_timeout -

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bit>
 #include <vector>
 
 #include "common/core/config.hpp"
@@ -7,7 +8,17 @@
 
 namespace wabp {
 
-/// Detects the rising edges of the trip inputs from main protection, and the inputs that have failed.
+/// A trip of one breaker by main protection: the rising edges of two of its trip inputs.
+struct MainTrip {
+  Tick first_edge;
+  /// If one of the two inputs is wrong, the real trip is no later than this.
+  Tick second_edge;
+
+  bool operator==(const MainTrip&) const = default;
+};
+
+/// Detects the trips of main protection, and the trip inputs that have failed. A stuck breaker and one that was never
+/// tripped give the same measurements, so only a second input can verify an input. See journal/trip-inputs.md.
 class TripInputMonitor {
  public:
   /// No other member function allocates.
@@ -16,31 +27,33 @@ class TripInputMonitor {
   /// `measurement` must have the readings of the opposite terminals.
   void add_measurement(const Measurement& measurement);
 
-  /// Returns the tick of the latest rising edge of an input of the terminal's breaker, while that input stays asserted
-  /// and is not stuck.
-  std::optional<Tick> find_edge(std::size_t terminal_index) const { return terminals_[terminal_index].edge_tick; }
-  bool has_edge() const { return has_edge_; }
-  bool has_valid_input(std::size_t terminal_index) const { return terminals_[terminal_index].inputs.valid != 0; }
+  /// Returns the two latest edges of the inputs of the terminal's breaker that are still asserted, and are not stuck.
+  std::optional<MainTrip> find_trip(std::size_t terminal_index) const { return terminals_[terminal_index].trip; }
+  bool has_trip() const { return has_trip_; }
+  /// Returns whether the terminal's breaker has enough valid inputs for a trip.
+  bool has_valid_inputs(std::size_t terminal_index) const {
+    return std::popcount(terminals_[terminal_index].inputs.valid) >= static_cast<int>(TripInputs::kMinCount);
+  }
   /// Returns whether an input of the terminal's breaker is invalid or stuck.
   bool has_failed_input(std::size_t terminal_index) const { return terminals_[terminal_index].has_failed; }
   bool has_failed_input() const { return std::ranges::any_of(terminals_, &Terminal::has_failed); }
 
  private:
-  void discard_edges();
-
   struct Terminal {
     TripInputs inputs;
-    std::optional<Tick> edge_tick;
-    /// The inputs that rose at `edge_tick`.
-    std::uint8_t edge_inputs = 0;
-    /// How long any input has been asserted without a pause.
-    Duration asserted_duration{};
+    std::optional<MainTrip> trip;
+    /// The inputs that have been asserted since a rising edge.
+    std::uint8_t risen_inputs = 0;
+    /// For each asserted input, the first tick of that assertion.
+    std::array<Tick, TripInputs::kMaxCount> asserted_since{};
     bool has_failed = false;
   };
 
+  static void update_terminal(Terminal& terminal, Tick tick, const TripInputs& inputs, bool follows_gap);
+
   std::vector<Terminal> terminals_;
   Tick last_tick_;
-  bool has_edge_ = false;
+  bool has_trip_ = false;
 };
 
 }  // namespace wabp

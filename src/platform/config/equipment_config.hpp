@@ -152,7 +152,7 @@ BOOST_DESCRIBE_STRUCT(GoosePositionInput, (), (terminal, gocb_ref, conf_rev, ent
 struct GoosePositionConfig {
   std::string interface;
   std::vector<GoosePositionInput> inputs;
-  /// Each is a boolean that is true while a relay trips the breaker of `terminal`.
+  /// Each is a boolean that is true while a relay trips the breaker of `terminal`. A breaker has none, or two to eight.
   std::optional<std::vector<GoosePositionInput>> trip_inputs;
 };
 BOOST_DESCRIBE_STRUCT(GoosePositionConfig, (), (interface, inputs, trip_inputs))

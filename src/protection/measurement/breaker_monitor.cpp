@@ -95,13 +95,15 @@ bool BreakerMonitor::on_external_trip(std::optional<Tick> window_start, Tick tic
                                       const ExternalTrip& trip) {
   PhaseSet interrupted_poles;
   for (std::size_t pole = 0; pole < interrupted_poles.size(); ++pole) {
-    interrupted_poles[pole] = tick >= last_current_ticks_[pole] + kInterruptionTime;
+    // A current that has returned since may be that of a reclosure.
+    interrupted_poles[pole] = last_pause_ticks_[pole] >= trip.started_at;
   }
   const PhaseSet identified_phases{phases.to_ulong()};
   const PhaseSet faulted_phases = identified_phases.any() ? identified_phases : PhaseSet{}.set();
   // After a single-pole clearing, a phase that was wrongly taken as faulted still carries load.
   if ((faulted_phases & ~interrupted_poles).none() ||
-      (interrupted_poles.count() == 1 && (interrupted_poles & identified_phases).any())) {
+      (interrupted_poles.count() == 1 && (interrupted_poles & identified_phases).any()) ||
+      (trip.may_be_for_other_line && interrupted_poles.any())) {
     return false;
   }
   const Tick expiry = std::max(compute_expiry(trip.started_at), tick + 1ms);
@@ -207,6 +209,7 @@ void BreakerMonitor::update_poles(Tick tick, const TerminalMeasurement& measurem
     if (std::norm(measurement.tick_current[pole]) > detector_norm || lacks_tick_currents_) {
       last_current_ticks_[pole] = tick;
     }
+    last_pause_ticks_[pole] = tick >= last_current_ticks_[pole] + kInterruptionTime ? tick : last_pause_ticks_[pole];
     last_load_ticks_[pole] = norm <= max_load_pu * max_load_pu ? tick : last_load_ticks_[pole];
     // A pole can complete a closing stroke that began before its trip.
     const bool may_have_closed =

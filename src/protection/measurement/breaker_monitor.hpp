@@ -26,6 +26,8 @@ struct ExternalTrip {
   bool is_from_input = false;
   /// The stage must trip nothing.
   bool is_shadow = false;
+  /// The trip may be a single-pole trip for another line of the breaker, so only one pole may have had to open.
+  bool may_be_for_other_line = false;
 };
 
 /// One breaker's poles, its last trip and its breaker-failure timer. The position input may be absent, late or wrong,
@@ -38,7 +40,8 @@ class BreakerMonitor {
   /// `window_start` is set if the trip is for a fault on the terminal's own element. `phases` is empty if they are
   /// unknown.
   void on_trip(std::optional<Tick> window_start, Timestamp time, TripPhases phases = {});
-  /// The same at `tick`, for an earlier `trip`. Returns false, without an effect, if the fault has been interrupted.
+  /// The same at `tick`, for an earlier `trip`. Has no effect, and returns false, if the faulted poles have had
+  /// no current at some tick since.
   bool on_external_trip(std::optional<Tick> window_start, Tick tick, TripPhases phases, const ExternalTrip& trip);
   /// Stops the breaker-failure timer and discards the tripped window.
   void discard_trip();
@@ -183,6 +186,8 @@ class BreakerMonitor {
   Tick conducting_from_;
   /// For each pole, the last tick whose own current exceeded the detector.
   std::array<Tick, 3> last_current_ticks_{};
+  /// For each pole, the last tick at which its own current had been interrupted.
+  std::array<Tick, 3> last_pause_ticks_{};
   /// For each pole, the last tick whose phasor exceeded the detector.
   std::array<Tick, 3> last_phasor_ticks_{};
   /// For each pole, the last tick at which it was in PoleCurrents::alternating.

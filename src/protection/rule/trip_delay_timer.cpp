@@ -1,6 +1,7 @@
 #include "protection/rule/trip_delay_timer.hpp"
 
-#include "protection/rule/opening_detector.hpp"
+#include <utility>
+
 #include "protection/rule/persistence.hpp"
 
 namespace wabp {
@@ -19,10 +20,36 @@ constexpr Duration kFallHoldTime = 8ms;
 constexpr std::int64_t kReferenceRetentionPerMille = 995;
 /// From the window's start plus the delay. The rule finds the window for 64 ms from then.
 constexpr Duration kMaxHoldTime = 56ms;
+/// A fault that shows after a longer gap in the records may have begun well before.
+constexpr std::chrono::milliseconds kMaxOnsetGap = 3ms;
+
+/// Returns when the fault began that `records` of `tick` show after a gap, or Tick{} if they do not tell.
+Tick find_onset(const ZoneSettings& settings, Tick tick, ZoneRecords records, const RuleResult& result) {
+  const Tick onset = std::min(tick, result.window ? result.window->start : result.delayed_start.value_or(tick));
+  // A long pickup renews its `since`, so the checkpoint before it must be healthy.
+  const auto index = static_cast<std::size_t>((get_checkpoint_tick(tick) - get_checkpoint_tick(onset - kMaxOnsetGap)) /
+                                              kCheckpointInterval);
+  const bool has_checkpoint = std::ranges::all_of(records, [&](const TerminalRecord* record) {
+    return index < record->checkpoints.size() && record->checkpoints[index].is_usable();
+  });
+  return has_checkpoint &&
+                 make_checkpoint_differential(settings, records, index).exceeds_characteristic(kDropoutPercent)
+             ? Tick{}
+             : onset;
+}
+
+std::int64_t compute_largest_differential(const ZoneSettings& settings, ZoneRecords records) {
+  return std::ranges::max(compute_differential(settings, records), {}, &DifferentialValues::operate_milli_pu)
+      .operate_milli_pu;
+}
 
 bool has_open_pole(const TerminalRecord& record) {
-  return std::ranges::any_of(std::array<std::size_t, kPhaseCount>{0, 1, 2},
-                             [&](std::size_t phase) { return is_pole_open(record, phase); });
+  // The lowest CurrentThresholds::detector.
+  constexpr std::int64_t kMaxOpenPoleCurrent = kCurrentUnitsPerPu / 20;
+  return std::ranges::any_of(std::array<std::size_t, kPhaseCount>{0, 1, 2}, [&](std::size_t phase) {
+    return compute_magnitude(decode_phase(record.currents, phase)) <
+           kMaxOpenPoleCurrent + std::abs(record.currents.charging_bound * get_scale(record.currents));
+  });
 }
 
 }  // namespace
@@ -32,27 +59,31 @@ std::optional<Tick> TripDelayTimer::add_records(const ZoneSettings& settings, Ti
   if (tick <= last_tick_) {
     return std::nullopt;
   }
-  last_tick_ = tick;
+  const bool follows_gap = tick > std::exchange(last_tick_, tick) + kMaxOnsetGap;
   const bool is_isolated = !summary.has_flag(TerminalFlag::breaker_closed);
   const bool is_operating = result.is_trip || result.delayed_start;
-  if (result.is_healthy) {
+  if (!result.is_healthy) {
+    detect_fall(tick, compute_largest_differential(settings, summary.get_records()));
+  } else if (reference_current_ > 0) {
+    decay_end_ = extrapolate_decay(tick, compute_largest_differential(settings, summary.get_records()));
     reference_current_ = 0;
-  } else {
-    detect_fall(settings, tick, summary.get_records());
   }
   if (!result.is_healthy && tick > cleared_tick_ + kPhasorDecayTime) {
     return_tick_ = std::min(return_tick_, tick);
     if (!is_isolated || is_operating) {
       update_fault(tick, summary.get_records(), is_operating);
+      if (follows_gap && fault_.first_tick == tick) {
+        fault_.onset = find_onset(settings, tick, summary.get_records(), result);
+      }
     }
   }
-  const Timestamp latest_end = fault_.first_tick + get_trip_delay(settings) + kMaxOvershoot;
+  const Timestamp latest_end = fault_.onset + get_trip_delay(settings) + kMaxOvershoot;
   if (fault_.first_tick <= cleared_tick_ || tick > latest_end + kPhasorDecayTime) {
     return std::nullopt;
   }
-  const bool is_cleared =
-      (is_isolated && tick <= std::min(latest_end, fault_.last_tick + kMaxOpeningSpread)) ||
-      (result.is_healthy && fault_.first_operating_tick != Tick::max() && is_fault_interrupted(summary.get_records()));
+  const bool is_cleared = (is_isolated && tick <= std::min(latest_end, fault_.last_tick + kMaxOpeningSpread)) ||
+                          (result.is_healthy && decay_end_ <= latest_end + kPhasorDecayTime &&
+                           fault_.first_operating_tick != Tick::max() && is_fault_interrupted(summary.get_records()));
   if (!is_cleared) {
     return std::nullopt;
   }
@@ -61,9 +92,15 @@ std::optional<Tick> TripDelayTimer::add_records(const ZoneSettings& settings, Ti
   return fault_.first_tick;
 }
 
-void TripDelayTimer::detect_fall(const ZoneSettings& settings, Tick tick, ZoneRecords records) {
-  const auto values = compute_differential(settings, records);
-  const std::int64_t current = std::ranges::max(values, {}, &DifferentialValues::operate_milli_pu).operate_milli_pu;
+Timestamp TripDelayTimer::extrapolate_decay(Tick tick, std::int64_t current) const {
+  const std::int64_t fall = last_current_ - current;
+  const Duration interval = std::min<Duration>(tick - last_current_tick_, kPhasorDecayTime);
+  return tick + (fall > 0 ? std::min<Duration>(interval * current / fall, kMaxOvershoot) : kMaxOvershoot);
+}
+
+void TripDelayTimer::detect_fall(Tick tick, std::int64_t current) {
+  last_current_ = current;
+  last_current_tick_ = tick;
   if (100 * current < (100 - kFallPercent) * reference_current_) {
     last_fall_tick_ = tick;
     reference_current_ = current;
@@ -73,7 +110,7 @@ void TripDelayTimer::detect_fall(const ZoneSettings& settings, Tick tick, ZoneRe
 
 void TripDelayTimer::update_fault(Tick tick, ZoneRecords records, bool is_operating) {
   if (tick > fault_.last_tick + kMaxOpeningSpread || fault_.first_tick <= cleared_tick_) {
-    fault_ = {.first_tick = tick};
+    fault_ = {.first_tick = tick, .onset = tick};
   }
   fault_.last_tick = tick;
   if (is_operating) {

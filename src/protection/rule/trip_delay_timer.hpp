@@ -25,6 +25,8 @@ class TripDelayTimer {
  private:
   struct Fault {
     Tick first_tick;
+    /// Earlier than `first_tick` if that follows a gap in the records, as after a restart. Tick{} if it is unknown.
+    Tick onset;
     Tick last_tick;
     Tick first_operating_tick = Tick::max();
     /// By index in ZoneConfig::terminals: those that have been closed, had an overcurrent, and reported a breaker
@@ -34,7 +36,10 @@ class TripDelayTimer {
     std::bitset<kMaxZoneTerminals> failed_terminals{};
   };
 
-  void detect_fall(const ZoneSettings& settings, Tick tick, ZoneRecords records);
+  void detect_fall(Tick tick, std::int64_t current);
+  /// Returns when the differential, which has fallen to `current` at `tick`, reaches 0. That is one cycle after the
+  /// fault's end, whereas a weak fault reads healthy sooner.
+  Timestamp extrapolate_decay(Tick tick, std::int64_t current) const;
   void update_fault(Tick tick, ZoneRecords records, bool is_operating);
   /// Returns whether the healthy `records` show an interrupted pole, and another fault cannot have taken the current.
   bool is_fault_interrupted(ZoneRecords records) const;
@@ -44,6 +49,11 @@ class TripDelayTimer {
   /// The differential current at its latest peak or fall, and the tick of that fall.
   std::int64_t reference_current_ = 0;
   Tick last_fall_tick_;
+  /// The differential current of the latest records that were not healthy, and their tick.
+  std::int64_t last_current_ = 0;
+  Tick last_current_tick_;
+  /// The result of extrapolate_decay() for the first healthy records after those.
+  Timestamp decay_end_;
   /// The tick of the latest clearance, and the first after its phasors had settled whose records were not healthy.
   Tick cleared_tick_;
   Tick return_tick_;

@@ -84,11 +84,9 @@ std::string generate_backup_duty_scenario(std::uint64_t seed, const AreaSizes& a
     const std::string_view element = builder.draw_choice({"line", "line", "line", "line", "bus", "transformer"});
     toml::table keys = draw_main_protection(builder, delay_ms, element == "line");
     keys.insert("element", element);
-    // A spurious input advances the stage of a breaker that is stuck too, which the checker would report as early.
-    const int max_own_lag_ms = keys.contains("stuck_breaker") ? -20 : delay_ms;
     const std::string name = builder.add_fault(at_ms, std::move(keys));
     if (at_ms > 0 && builder.draw_bernoulli(0.3)) {
-      add_input_failure(builder, at_ms, name, max_own_lag_ms);
+      add_input_failure(builder, at_ms, name, delay_ms);
     }
     if (at_ms > kShadowLeadMs && builder.draw_bernoulli(0.03)) {
       builder.add_event(at_ms - builder.draw_integer(-delay_ms, kShadowLeadMs), "shadow_on",

@@ -106,7 +106,11 @@ void check_lockouts(const RunAnalysis& analysis, Report& report) {
                                                  ? std::span(analysis.record.grid.breaker_operations)
                                                  : std::span<const BreakerOperation>()) {
       const TimeSpan span{fault.periods.front().from, *fault.automatic_reclose_at - kLockoutLead};
-      if (operation.origin == TripOrigin::wabp && span.contains(operation.tripped_at) &&
+      // The recloser of the breaker's other line may have closed it before, whatever its lockout.
+      const bool was_closed_before =
+          operation.breaker != fault.stuck_breaker &&
+          analysis.plant.is_breaker_closed(operation.breaker, *fault.automatic_reclose_at - 1ms);
+      if (operation.origin == TripOrigin::wabp && span.contains(operation.tripped_at) && !was_closed_before &&
           std::ranges::count(fault.necessary_breakers, operation.breaker) >
               std::ranges::count(fault.locked_out_breakers, operation.breaker) &&
           !analysis.get_timeline(analysis.get_substation(operation.breaker)).is_down(span)) {

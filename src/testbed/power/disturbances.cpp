@@ -64,12 +64,12 @@ void saturate_terminal(PowerSystem& system, TerminalId terminal, const FaultActi
 
 /// It is not recorded, because it excuses no miss.
 void start_trip_input_failure(PowerSystem& system, TerminalId breaker, const InstrumentFailureAction& action) {
-  const SimulatedTripInput state = action.kind == InstrumentFailureKind::trip_input_lost ? SimulatedTripInput::invalid
-                                                                                         : SimulatedTripInput::asserted;
-  system.publisher.set_trip_input(breaker, state, true);
+  const TripInputCause cause =
+      action.kind == InstrumentFailureKind::trip_input_lost ? TripInputCause::lost_input : TripInputCause::stuck_input;
+  system.publisher.set_trip_inputs(breaker, cause, true);
   if (action.duration) {
     system.timeline.schedule_after(
-        *action.duration, [&system, breaker, state] { system.publisher.set_trip_input(breaker, state, false); });
+        *action.duration, [&system, breaker, cause] { system.publisher.set_trip_inputs(breaker, cause, false); });
   }
 }
 

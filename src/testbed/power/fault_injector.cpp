@@ -146,7 +146,7 @@ void FaultInjector::schedule_while_active(const std::shared_ptr<ActiveFault>& fa
 void FaultInjector::assert_trip_input(ActiveFault& fault, TerminalId breaker) {
   if (system_.solver.is_breaker_closed(breaker) && !system_.switchgear.is_unpowered(breaker)) {
     fault.asserted_inputs.emplace_back(breaker, system_.timeline.get_present());
-    system_.publisher.set_trip_input(breaker, SimulatedTripInput::asserted, true);
+    system_.publisher.set_trip_inputs(breaker, TripInputCause::relay_trip, true);
   }
 }
 
@@ -237,9 +237,7 @@ void FaultInjector::end_period(const ActiveFault& fault) {
   for (const auto& [breaker, tick] : fault.asserted_inputs) {
     system_.timeline.schedule_at(
         std::max<Timestamp>(tick + kMinTripDuration, system_.timeline.get_present() + kRelayResetTime),
-        [this, terminal = breaker] {
-          system_.publisher.set_trip_input(terminal, SimulatedTripInput::asserted, false);
-        });
+        [this, terminal = breaker] { system_.publisher.set_trip_inputs(terminal, TripInputCause::relay_trip, false); });
   }
   const bool is_first_period = record.periods.size() == 1;
   if (is_first_period && record.stuck_breaker) {

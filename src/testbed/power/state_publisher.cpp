@@ -65,9 +65,9 @@ ChannelState StatePublisher::CurrentChannel::advance_state(double dc_decay, Phas
   state.is_breaker_closed = is_breaker_closed;
   state.open_disconnectors = open_disconnectors;
   state.ct_condition = encode_condition();
-  if (invalid_input_count + asserted_input_count > 0) {
-    state.trip_input = invalid_input_count > 0 ? SimulatedTripInput::invalid : SimulatedTripInput::asserted;
-  }
+  state.asserted_trip_inputs =
+      (relay_trip_count > 0 ? kSimulatedTripInputMask : 0) | (stuck_input_count > 0 ? failed_input_mask : 0);
+  state.invalid_trip_inputs = lost_input_count > 0 ? failed_input_mask : 0;
   return state;
 }
 
@@ -158,10 +158,11 @@ std::uint8_t StatePublisher::read_open_disconnectors(const CurrentChannel& chann
   return bits;
 }
 
-void StatePublisher::set_trip_input(TerminalId breaker, SimulatedTripInput state, bool is_present) {
+void StatePublisher::set_trip_inputs(TerminalId breaker, TripInputCause cause, bool is_present) {
   CurrentChannel& channel = modify_channel(breaker);
-  (state == SimulatedTripInput::invalid ? channel.invalid_input_count : channel.asserted_input_count) +=
-      is_present ? 1 : -1;
+  channel.failed_input_mask = 1U << (to_underlying(breaker) % kSimulatedTripInputCount);
+  int& failure_count = cause == TripInputCause::stuck_input ? channel.stuck_input_count : channel.lost_input_count;
+  (cause == TripInputCause::relay_trip ? channel.relay_trip_count : failure_count) += is_present ? 1 : -1;
 }
 
 void StatePublisher::set_feeder_fault_current(TerminalId terminal, const ThreePhase& current) {

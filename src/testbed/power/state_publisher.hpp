@@ -16,6 +16,8 @@ struct ChangeTolerance {
   double current_fraction = 0;
 };
 
+enum class TripInputCause { relay_trip, stuck_input, lost_input };
+
 /// Turns solutions into the updates of the substations whose instrument readings have changed.
 class StatePublisher {
  public:
@@ -36,8 +38,8 @@ class StatePublisher {
   /// While an error is present, the disconnector's position reads inverted. Errors are counted. Returns the breaker of
   /// a terminal that has this position as an input, if any has.
   std::optional<TerminalId> set_position_error(SwitchIndex disconnector, bool is_present);
-  /// Begins or ends one cause of `state` of the breaker's trip input. An invalid input is not asserted.
-  void set_trip_input(TerminalId breaker, SimulatedTripInput state, bool is_present);
+  /// Begins or ends one cause of the breaker's trip inputs. A failure affects one input, and always the same.
+  void set_trip_inputs(TerminalId breaker, TripInputCause cause, bool is_present);
   /// Adds the current of a fault behind the terminal's CT, which the solver has on the bus.
   void set_feeder_fault_current(TerminalId terminal, const ThreePhase& current);
   /// Makes currents jump at each step.
@@ -68,8 +70,11 @@ class StatePublisher {
     /// In the order of TerminalConfig::disconnectors.
     std::vector<SwitchIndex> disconnectors;
     std::uint8_t open_disconnectors = 0;
-    int asserted_input_count = 0;
-    int invalid_input_count = 0;
+    int relay_trip_count = 0;
+    int stuck_input_count = 0;
+    int lost_input_count = 0;
+    /// The bit of the trip input that fails.
+    std::uint8_t failed_input_mask = 0;
     int saturation_count = 0;
     double saturating_current_pu = 0;
     std::uint8_t min_time_to_saturate_ms = 0;

@@ -175,7 +175,10 @@ void Switchgear::return_to_service(TerminalId terminal) {
     return;
   }
   for (const TerminalId member : group) {
-    close_breaker(member);
+    // The recloser ends a single-pole dead time.
+    if (!solver_.has_open_pole(member)) {
+      close_breaker(member);
+    }
   }
 }
 

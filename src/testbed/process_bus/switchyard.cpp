@@ -114,8 +114,10 @@ EquipmentConfig make_process_bus_config(const SubstationConfig& substation, cons
   }
   auto& trip_inputs = positions.trip_inputs.emplace();
   for (const std::size_t index : list_wired_terminals(substation)) {
-    trip_inputs.push_back(
-        {substation.terminals[index].name, kPositionReference, 1, positions.inputs.size() + 2 * trip_inputs.size()});
+    for (std::size_t input = 0; input < kSimulatedTripInputCount; ++input) {
+      trip_inputs.push_back(
+          {substation.terminals[index].name, kPositionReference, 1, positions.inputs.size() + 2 * trip_inputs.size()});
+    }
   }
   std::size_t waveform_index = streams.inputs.size();
   for (const std::size_t input_index : list_second_cores(substation, feed)) {
@@ -138,14 +140,14 @@ Switchyard::Switchyard(const SubstationConfig& substation, const SimulatedEquipm
       disconnectors_(list_disconnectors(substation)),
       trip_signals_(wired_terminals_.size()),
       lockout_signals_(wired_terminals_.size()),
-      position_pdu_{
-          .gocb_ref = kPositionReference,
-          .time_allowed_to_live_ms = 10 * kPositionInterval / 1ms,
-          .dat_set = "YARDCTRL/LLN0$Pos",
-          .go_id = kPositionReference,
-          .st_num = 0,
-          .conf_rev = 1,
-          .num_dat_set_entries = static_cast<std::uint32_t>(3 * wired_terminals_.size() + disconnectors_.size())} {
+      position_pdu_{.gocb_ref = kPositionReference,
+                    .time_allowed_to_live_ms = 10 * kPositionInterval / 1ms,
+                    .dat_set = "YARDCTRL/LLN0$Pos",
+                    .go_id = kPositionReference,
+                    .st_num = 0,
+                    .conf_rev = 1,
+                    .num_dat_set_entries = static_cast<std::uint32_t>(
+                        (1 + 2 * kSimulatedTripInputCount) * wired_terminals_.size() + disconnectors_.size())} {
   for (const BusConfig& bus : substation.buses) {
     waveforms_.push_back({waveforms_.size(), 0, 1e5 * bus.base_kv / std::numbers::sqrt3});
   }
@@ -202,10 +204,13 @@ void Switchyard::publish_positions(const Measurement& measurement) {
   }
   for (const std::size_t index : wired_terminals_) {
     const TripInputs& inputs = measurement.terminals[index].trip_inputs;
-    append_unsigned(positions, kBooleanDataTag, inputs.asserted != 0);
-    // A quality of 13 bits, which starts with the validity.
-    const std::array<std::uint8_t, 3> quality{3, static_cast<std::uint8_t>(inputs.valid != 0 ? 0 : 0x40), 0};
-    append_element(positions, kBitStringDataTag, quality);
+    for (std::size_t input = 0; input < kSimulatedTripInputCount; ++input) {
+      append_unsigned(positions, kBooleanDataTag, (inputs.asserted >> input & 1U) != 0);
+      // A quality of 13 bits, which starts with the validity.
+      const bool is_valid = (inputs.valid >> input & 1U) != 0;
+      const std::array<std::uint8_t, 3> quality{3, static_cast<std::uint8_t>(is_valid ? 0 : 0x40), 0};
+      append_element(positions, kBitStringDataTag, quality);
+    }
   }
   if (positions != positions_) {
     positions_ = positions;

@@ -315,12 +315,28 @@ TEST_F(GoosePositionTest, TripInputIsABooleanThatAppliesFromItsArrival) {
 }
 
 TEST_F(GoosePositionTest, TripInputIsNoDoublePointAndHasALimit) {
-  std::vector<GoosePositionInput> inputs{{.terminal = "line", .gocb_ref = "bay"}};
-  source = {make_test_station(), {}, std::make_shared<ConstantSource>(), inputs};
+  std::vector<GoosePositionInput> inputs{{.terminal = "line", .gocb_ref = "bay"},
+                                         {.terminal = "line", .gocb_ref = "other"}};
+  const auto constant = std::make_shared<ConstantSource>();
+  source = {make_test_station(), {}, constant, inputs};
   receive_position({.st_num = 1}, kOn);
   EXPECT_TRUE(source.has_failed_input(now));
-  inputs.resize(TripInputs::kMaxCount + 1, inputs.front());
+  constant->measurement.tick = to_tick(now);
+  EXPECT_EQ(source.read_measurement(now)->terminals[0].trip_inputs, (TripInputs{3, 0, 0}));
+  while (inputs.size() <= TripInputs::kMaxCount) {
+    inputs.push_back({.terminal = "line", .gocb_ref = "bay", .entry_index = inputs.size()});
+  }
   EXPECT_THROW(GoosePositionSource(make_test_station(), {}, nullptr, inputs), InputError);
+}
+
+TEST_F(GoosePositionTest, BreakerNeedsTwoSeparateTripInputs) {
+  std::vector<GoosePositionInput> inputs{{.terminal = "line", .gocb_ref = "bay"}};
+  const auto make_source = [&] { GoosePositionSource(make_test_station(), {}, nullptr, inputs); };
+  EXPECT_THAT(make_source, testing::ThrowsMessage<InputError>(testing::HasSubstr("expected at least 2, or none")));
+  inputs.push_back(inputs.front());
+  EXPECT_THAT(make_source, testing::ThrowsMessage<InputError>(testing::HasSubstr("expected separate signals")));
+  inputs.back().entry_index = 2;
+  EXPECT_NO_THROW(make_source());
 }
 
 TEST_F(GoosePositionTest, OppositeTerminalHasNoInput) {

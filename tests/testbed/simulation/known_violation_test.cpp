@@ -6,20 +6,11 @@
 namespace wabp {
 namespace {
 
-/// Runs one seed with two CT cores. It must keep every promise, which `issue` of docs/limits.md still breaks.
-void expect_known_violation(std::string_view issue, FailureClass failure_class, std::uint64_t seed) {
-  std::vector<std::string> failures;
-  run_campaign({.failure_class = failure_class, .one_core_percent = 0, .first_seed = seed},
-               [&](const CampaignRun& run, const auto& /*statistics*/) { failures = run.failures; });
-  expect_known_failure(issue, [&] { EXPECT_THAT(failures, testing::IsEmpty()); });
-}
-
-TEST(KnownViolations, SpuriousTripInputAdvancesNoStage) {
-  expect_known_violation("a spurious trip input can advance the stage", FailureClass::backup_duty, 9021);
-}
-
-TEST(KnownViolations, FaultThatOutlastsTheDelayIsNotClearedByMain) {
-  expect_known_violation("a fault that outlasts the delay can read cleared_by_main", FailureClass::backup_duty, 9026);
+TEST(KnownViolations, OneCoreBusHasNoRefusalLongAfterTheTripOfItsLine) {
+  const CampaignRun run = execute_campaign_run(
+      {.failure_class = FailureClass::backup_duty, .area_sizes = std::array{5, 8}, .one_core_percent = 100}, 850195);
+  expect_known_failure("a one-core bus can be refused for 0.4 s after the trip of its line",
+                       [&] { EXPECT_THAT(run.failures, testing::IsEmpty()); });
 }
 
 }  // namespace

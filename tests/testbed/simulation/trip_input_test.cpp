@@ -1,6 +1,7 @@
 #include <fmt/core.h>
 
-#include "protection/rule/opening_detector.hpp"
+#include "support/station_examples.hpp"
+#include "testbed/campaign/campaign.hpp"
 #include "testbed/simulation/simulated_run.hpp"
 
 namespace wabp {
@@ -89,6 +90,16 @@ TEST_P(BackupDuty, InputThatSticksDuringTheFaultStartsNoStage) {
   }
 }
 
+TEST_P(BackupDuty, SpuriousInputDoesNotAdvanceTheStageOfAStuckBreaker) {
+  const std::string keys = "local_clear_ms = 120, stuck_breaker = true";
+  simulate_fault(256, keys);
+  const double expected_time_ms = get_clearing_time_ms();
+  for (const int at_ms : {495, 510, 540}) {
+    simulate_fault(256, keys, format_input_failure("trip_input_stuck", at_ms));
+    EXPECT_NEAR(get_clearing_time_ms(), expected_time_ms, 2) << at_ms;
+  }
+}
+
 TEST_P(BackupDuty, SpuriousInputsBesideALastingFaultStartNoTimer) {
   simulate_fault(256, "position = 0.5",
                  "{at_ms = 510, action = 'instrument_failure', kind = 'trip_input_stuck', repeat = 60, every_ms = 0}");
@@ -174,7 +185,24 @@ event = [{at_ms = 500, action = "fault", name = "f", type = "ag", element_name =
   EXPECT_EQ(report.faults.at(0).outcome, FaultOutcome::on_time);
 }
 
-TEST(SinglePoleClearing, ResidualReadingOfTheOpenPoleIsNoBreakerFailure) {
+TEST(StuckTripInput, StartsNoStageWhileOnlyTheOtherEndOpens) {
+  const std::string text = fmt::format(R"(
+duration_ms = 1000
+grid.case = '{}'
+protection.trip_delay_ms = 256
+event = [{{at_ms = 500, action = "fault", type = "ag", element_name = "EAS-FEN", position = 0.5}},
+         {{at_ms = 510, action = "instrument_failure", kind = "trip_input_stuck", target = "EAS-FEN at EAS230"}},
+         {{at_ms = 550, action = "open_end", target = "EAS-FEN at FEN230", duration_ms = 400}}]
+)",
+                                       get_station_example_path("ring").string());
+  const Scenario scenario = parse_scenario(text, "stuck_input.toml");
+  const Report report = check_run(simulate_scenario(scenario, make_plan(scenario)).record);
+  EXPECT_THAT(report.violations, IsEmpty());
+  EXPECT_THAT(report.invalid_reasons, IsEmpty());
+  EXPECT_EQ(report.faults.at(0).outcome, FaultOutcome::on_time);
+}
+
+TEST(SinglePoleClearing, ReturnOfAnAdjacentLineIsNoBreakerFailure) {
   const std::string text = R"(
 seed = 8016
 duration_ms = 3500
@@ -190,21 +218,45 @@ event = [{action = 'fault', at_ms = 2926, local_clear_ms = 114, resistance_ohm =
   EXPECT_EQ(report.faults.at(1).outcome, FaultOutcome::cleared_by_main);
 }
 
-TEST(StuckTripInput, IsNotConfirmedByAnEndThatLosesItsSource) {
-  const auto detect_opening = [](bool has_undervoltage) {
-    TerminalRecord record;
-    record.flags = to_underlying(TerminalFlag::breaker_closed);
-    record.currents.overcurrent_phases = 1;
-    OpeningDetector detector;
-    detector.add_record(0, record);
-    record.currents.overcurrent_phases = 0;
-    if (has_undervoltage) {
-      record.flags |= to_underlying(TerminalFlag::undervoltage);
-    }
-    return detector.add_record(0, record);
-  };
-  EXPECT_TRUE(detect_opening(false));
-  EXPECT_FALSE(detect_opening(true));
+/// Two lines of the breaker-and-a-half example share the breaker CB02.
+Report simulate_shared_breaker(const std::string& first_keys, const std::string& second_keys) {
+  const Scenario scenario = parse_scenario(
+      fmt::format("duration_ms = 1200\ngrid.case = '{}'\nprotection.trip_delay_ms = 256\n"
+                  "event = [{{at_ms = 300, action = 'fault', element_name = 'ASH-BEL-1', type = 'ag', position = 0.3, "
+                  "single_pole = true, {}}}, {{action = 'fault', element_name = 'ASH-CAR', position = 0.2, {}}}]",
+                  get_station_example_path("breaker-and-a-half").string(), first_keys, second_keys),
+      "shared_breaker.toml");
+  const Report report = check_run(simulate_scenario(scenario, make_plan(scenario)).record);
+  EXPECT_THAT(report.violations, IsEmpty());
+  EXPECT_THAT(report.invalid_reasons, IsEmpty());
+  return report;
+}
+
+TEST(SharedBreaker, SinglePoleTripForOneLineStartsNoTimerForTheOther) {
+  const Report report =
+      simulate_shared_breaker("local_clear_ms = 70, reclose_after_ms = 800", "at_ms = 300, type = 'bc'");
+  EXPECT_EQ(report.faults.at(1).outcome, FaultOutcome::on_time);
+}
+
+TEST(SharedBreaker, RecloseForOneLineJustAfterATripForTheOtherIsNoFailure) {
+  const Report report = simulate_shared_breaker("local_clear_ms = 70, reclose_after_ms = 200, permanent = true",
+                                                "at_ms = 450, type = 'bc', local_clear_ms = 80");
+  EXPECT_EQ(report.faults.at(1).outcome, FaultOutcome::cleared_by_main);
+}
+
+TEST(BackupDutyRegression, LockoutOfABreakerThatAnotherRecloserHasClosedIsNotRequired) {
+  const CampaignOptions options{.failure_class = FailureClass::backup_duty, .one_core_percent = 0};
+  EXPECT_THAT(execute_campaign_run(options, 840187).failures, IsEmpty());
+}
+
+TEST(BackupDutyRegression, WeakFaultThatOutlastsTheDelayIsNotClearedByMain) {
+  const CampaignOptions options{.failure_class = FailureClass::backup_duty, .one_core_percent = 0};
+  EXPECT_THAT(execute_campaign_run(options, 9026).failures, IsEmpty());
+}
+
+TEST(BackupDutyRegression, FaultWhoseOnsetARestartedMasterMissedIsNotClearedByMain) {
+  const CampaignOptions options{.failure_class = FailureClass::backup_duty, .one_core_percent = 25};
+  EXPECT_THAT(execute_campaign_run(options, 830099).failures, IsEmpty());
 }
 
 }  // namespace

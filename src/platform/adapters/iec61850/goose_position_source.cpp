@@ -1,5 +1,7 @@
 #include "platform/adapters/iec61850/goose_position_source.hpp"
 
+#include <utility>
+
 #include "platform/adapters/iec61850/ethernet_frame.hpp"
 #include "platform/adapters/phasor/station_names.hpp"
 
@@ -57,6 +59,26 @@ std::vector<std::uint8_t> find_disconnector_masks(const SubstationConfig& substa
   return masks;
 }
 
+/// Throws unless each breaker of `trip_inputs` has enough of them, each with its own data set entry.
+void check_trip_input_redundancy(const std::vector<GoosePositionInput>& trip_inputs) {
+  for (const GoosePositionInput& input : trip_inputs) {
+    const auto count = std::ranges::count(trip_inputs, input.terminal, &GoosePositionInput::terminal);
+    if (std::cmp_less(count, TripInputs::kMinCount)) {
+      throw InputError(fmt::format(R"(equipment: terminal "{}" has {} of trip_inputs; expected at least {}, or none)",
+                                   input.terminal, count, TripInputs::kMinCount));
+    }
+    const auto is_same_input = [&](const GoosePositionInput& other) {
+      return other.terminal == input.terminal && other.gocb_ref == input.gocb_ref &&
+             other.entry_index == input.entry_index;
+    };
+    if (std::ranges::count_if(trip_inputs, is_same_input) > 1) {
+      throw InputError(fmt::format(
+          R"(equipment: terminal "{}" has two trip_inputs with gocb_ref = "{}" and entry_index = {}; expected separate signals)",
+          input.terminal, input.gocb_ref, input.entry_index));
+    }
+  }
+}
+
 }  // namespace
 
 bool GoosePositionSource::Subscription::is_expired(Timestamp now) const {
@@ -109,6 +131,7 @@ GoosePositionSource::GoosePositionSource(const SubstationConfig& substation,
     }
     subscriptions_.push_back({input, index, {}, static_cast<std::uint8_t>(1U << trip_input_counts[index]++)});
   }
+  check_trip_input_redundancy(trip_inputs);
   measurement_.buses.reserve(substation.buses.size());
   measurement_.terminals.reserve(substation.terminals.size());
 }

@@ -184,11 +184,12 @@ void SimulatedSource::fill_measurement(bool is_valid) {
     TerminalMeasurement& terminal = measurement_.terminals[instrument.get_channel_index() - vts_.size()];
     terminal.is_breaker_closed = taps_.empty() || instrument.get_state(taps_.front()).is_breaker_closed;
     if (!taps_.empty()) {
-      terminal.open_disconnectors = instrument.get_state(taps_.front()).open_disconnectors;
-      const SimulatedTripInput input = instrument.get_state(taps_.front()).trip_input;
-      terminal.trip_inputs = {1, static_cast<std::uint8_t>(input != SimulatedTripInput::invalid),
-                              static_cast<std::uint8_t>(input == SimulatedTripInput::asserted)};
-      core.advance_tick(history_, instrument.get_state(taps_.front()), measurement_.tick, clock_offset_);
+      const ChannelState& state = instrument.get_state(taps_.front());
+      terminal.open_disconnectors = state.open_disconnectors;
+      const auto valid = static_cast<std::uint8_t>(kSimulatedTripInputMask & ~state.invalid_trip_inputs);
+      terminal.trip_inputs = {kSimulatedTripInputMask, valid,
+                              static_cast<std::uint8_t>(valid & state.asserted_trip_inputs)};
+      core.advance_tick(history_, state, measurement_.tick, clock_offset_);
     }
     CoreMeasurement& reading =
         instrument.get_core_index() == 1 && terminal.second_core ? *terminal.second_core : terminal;

@@ -35,8 +35,9 @@ struct CtCondition {
   bool operator==(const CtCondition&) const = default;
 };
 
-/// The one input with which a breaker's relays announce their trip.
-enum class SimulatedTripInput : std::uint8_t { low, asserted, invalid };
+/// The number of inputs with which a breaker's relays announce their trip, and their bits in TripInputs.
+inline constexpr std::size_t kSimulatedTripInputCount = 2;
+inline constexpr std::uint8_t kSimulatedTripInputMask = (1U << kSimulatedTripInputCount) - 1;
 
 /// The voltages of one bus, or the primary currents of one terminal, in units of 1 / kChannelUnitsPerPu.
 struct ChannelState {
@@ -48,7 +49,9 @@ struct ChannelState {
   std::optional<CtCondition> ct_condition;
   /// See TerminalMeasurement.
   std::uint8_t open_disconnectors = 0;
-  SimulatedTripInput trip_input = SimulatedTripInput::low;
+  /// One bit for each trip input.
+  std::uint8_t asserted_trip_inputs = 0;
+  std::uint8_t invalid_trip_inputs = 0;
 
   /// In per unit.
   Phasor get_phasor(std::size_t phase) const {
