@@ -34,6 +34,8 @@ constexpr double kCloseInFaultVoltagePu = 0.1;
 /// After an interruption, a saturated CT delivers a small unipolar current. Its harmonics are 0.6 of its fundamental.
 constexpr double kMaxSubsidenceShare = 0.2;
 constexpr double kMinSubsidenceDistortion = 0.3;
+/// In each tick, so that a peak current keeps two thirds of its magnitude for 80 ms.
+constexpr double kPeakNormRetention = 0.99;
 /// Within kInterruptionTime, the tick current of a sinusoid reaches 0.6 of its phasor. A subsidence current does not.
 constexpr double kMinFlowShare = 0.4;
 /// Below this in every phase, a bus may have had no source, so that a reclosure carried no current.
@@ -209,7 +211,13 @@ void BreakerMonitor::update_poles(Tick tick, const TerminalMeasurement& measurem
     if (std::norm(measurement.tick_current[pole]) > detector_norm || lacks_tick_currents_) {
       last_current_ticks_[pole] = tick;
     }
-    last_pause_ticks_[pole] = tick >= last_current_ticks_[pole] + kInterruptionTime ? tick : last_pause_ticks_[pole];
+    // A saturated CT goes on reading a decaying current, which can exceed the detector.
+    recent_peak_norms_[pole] = std::max(norm, kPeakNormRetention * recent_peak_norms_[pole]);
+    const bool has_paused = norm < detector_norm || tick >= last_current_ticks_[pole] + kInterruptionTime;
+    if (has_paused || (norm < kMaxSubsidenceShare * kMaxSubsidenceShare * recent_peak_norms_[pole] &&
+                       measurement.distortion_pu[pole] > kMinSubsidenceDistortion * std::sqrt(norm))) {
+      last_pause_ticks_[pole] = tick;
+    }
     last_load_ticks_[pole] = norm <= max_load_pu * max_load_pu ? tick : last_load_ticks_[pole];
     // A pole can complete a closing stroke that began before its trip.
     const bool may_have_closed =
@@ -218,7 +226,7 @@ void BreakerMonitor::update_poles(Tick tick, const TerminalMeasurement& measurem
       timer_->pole_expiries[pole] = std::max(timer_->pole_expiries[pole], compute_expiry(tick));
     }
     // The phasor takes a cycle to show an interruption, and the charging current ends with it.
-    if (norm < detector_norm || tick >= last_current_ticks_[pole] + kInterruptionTime) {
+    if (has_paused) {
       conducting_from_ = tick + kSettlingTime;
     }
   }

@@ -186,8 +186,10 @@ class BreakerMonitor {
   Tick conducting_from_;
   /// For each pole, the last tick whose own current exceeded the detector.
   std::array<Tick, 3> last_current_ticks_{};
-  /// For each pole, the last tick at which its own current had been interrupted.
+  /// For each pole, the last tick without a current, or with a subsidence current only.
   std::array<Tick, 3> last_pause_ticks_{};
+  /// For each pole, the decaying maximum of its squared current.
+  std::array<double, 3> recent_peak_norms_{};
   /// For each pole, the last tick whose phasor exceeded the detector.
   std::array<Tick, 3> last_phasor_ticks_{};
   /// For each pole, the last tick at which it was in PoleCurrents::alternating.

@@ -20,6 +20,8 @@ constexpr Duration kFallHoldTime = 8ms;
 constexpr std::int64_t kReferenceRetentionPerMille = 995;
 /// From the window's start plus the delay. The rule finds the window for 64 ms from then.
 constexpr Duration kMaxHoldTime = 56ms;
+/// A differential that rises by this factor is that of a new fault.
+constexpr std::int64_t kMinRiseFactor = 2;
 /// A fault that shows after a longer gap in the records may have begun well before.
 constexpr std::chrono::milliseconds kMaxOnsetGap = 3ms;
 
@@ -43,6 +45,14 @@ std::int64_t compute_largest_differential(const ZoneSettings& settings, ZoneReco
       .operate_milli_pu;
 }
 
+/// A line that is live from this end draws a charging current.
+bool is_deenergized(const TerminalRecord& record) {
+  constexpr std::int64_t kMaxNoiseCurrent = kCurrentUnitsPerPu / 50;
+  return std::ranges::all_of(std::array<std::size_t, kPhaseCount>{0, 1, 2}, [&](std::size_t phase) {
+    return compute_magnitude(decode_phase(record.currents, phase)) < kMaxNoiseCurrent;
+  });
+}
+
 bool has_open_pole(const TerminalRecord& record) {
   // The lowest CurrentThresholds::detector.
   constexpr std::int64_t kMaxOpenPoleCurrent = kCurrentUnitsPerPu / 20;
@@ -63,7 +73,11 @@ std::optional<Tick> TripDelayTimer::add_records(const ZoneSettings& settings, Ti
   const bool is_isolated = !summary.has_flag(TerminalFlag::breaker_closed);
   const bool is_operating = result.is_trip || result.delayed_start;
   if (!result.is_healthy) {
-    detect_fall(tick, compute_largest_differential(settings, summary.get_records()));
+    const std::int64_t current = compute_largest_differential(settings, summary.get_records());
+    const bool has_risen = current > std::max<std::int64_t>(settings.pickup_milli_pu, kMinRiseFactor * lowest_current_);
+    last_rise_tick_ = has_risen ? tick : last_rise_tick_;
+    lowest_current_ = has_risen ? current : std::min(lowest_current_, current);
+    detect_fall(tick, current);
   } else if (reference_current_ > 0) {
     decay_end_ = extrapolate_decay(tick, compute_largest_differential(settings, summary.get_records()));
     reference_current_ = 0;
@@ -89,7 +103,16 @@ std::optional<Tick> TripDelayTimer::add_records(const ZoneSettings& settings, Ti
   }
   cleared_tick_ = tick;
   return_tick_ = Tick::max();
-  return fault_.first_tick;
+  return find_fault_start();
+}
+
+Tick TripDelayTimer::find_fault_start() const {
+  if (fault_.first_operating_tick <= fault_.first_tick + kCheckpointInterval) {
+    return fault_.first_tick;
+  }
+  // An earlier mismatch, as of a CT that an external fault saturated, is not this fault.
+  const Tick start = fault_.first_operating_tick != Tick::max() ? fault_.last_restrained_tick : last_rise_tick_;
+  return start > fault_.first_tick + kCheckpointInterval ? start : fault_.first_tick;
 }
 
 Timestamp TripDelayTimer::extrapolate_decay(Tick tick, std::int64_t current) const {
@@ -115,6 +138,8 @@ void TripDelayTimer::update_fault(Tick tick, ZoneRecords records, bool is_operat
   fault_.last_tick = tick;
   if (is_operating) {
     fault_.first_operating_tick = std::min(fault_.first_operating_tick, tick);
+  } else if (fault_.first_operating_tick == Tick::max()) {
+    fault_.last_restrained_tick = tick;
   }
   for (std::size_t index = 0; index < records.size(); ++index) {
     if (records[index]->has_flag(TerminalFlag::breaker_closed)) {
@@ -137,7 +162,7 @@ bool TripDelayTimer::is_fault_interrupted(ZoneRecords records) const {
     if (fault_.failed_terminals[index] || !record.has_flag(TerminalFlag::breaker_closed)) {
       has_opened |= fault_.closed_terminals[index];
     } else if (record.has_flag(TerminalFlag::undervoltage)) {
-      may_be_masked |= fault_.overcurrent_terminals[index];
+      may_be_masked |= fault_.overcurrent_terminals[index] || !is_deenergized(record);
     } else if (has_open_pole(record)) {
       return true;
     }
@@ -147,7 +172,10 @@ bool TripDelayTimer::is_fault_interrupted(ZoneRecords records) const {
 
 bool TripDelayTimer::permits_trip(const ZoneConfig& zone, const Window& window, Tick tick, ZoneRecords records) const {
   const std::chrono::milliseconds delay = get_trip_delay(zone.settings);
-  const Tick expiry = std::min(fault_.first_operating_tick, window.start + kCheckpointInterval) + delay;
+  // The fault may have operated in ticks that this master has not seen.
+  const Tick expiry =
+      std::max(std::min(fault_.first_operating_tick, window.start + kCheckpointInterval), fault_.last_restrained_tick) +
+      delay;
   if (tick < expiry || tick >= window.start + delay + kMaxHoldTime) {
     return tick >= expiry;
   }

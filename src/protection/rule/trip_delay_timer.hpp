@@ -29,6 +29,8 @@ class TripDelayTimer {
     Tick onset;
     Tick last_tick;
     Tick first_operating_tick = Tick::max();
+    /// The last tick before that one whose records were evaluated.
+    Tick last_restrained_tick{};
     /// By index in ZoneConfig::terminals: those that have been closed, had an overcurrent, and reported a breaker
     /// failure.
     std::bitset<kMaxZoneTerminals> closed_terminals{};
@@ -40,6 +42,7 @@ class TripDelayTimer {
   /// Returns when the differential, which has fallen to `current` at `tick`, reaches 0. That is one cycle after the
   /// fault's end, whereas a weak fault reads healthy sooner.
   Timestamp extrapolate_decay(Tick tick, std::int64_t current) const;
+  Tick find_fault_start() const;
   void update_fault(Tick tick, ZoneRecords records, bool is_operating);
   /// Returns whether the healthy `records` show an interrupted pole, and another fault cannot have taken the current.
   bool is_fault_interrupted(ZoneRecords records) const;
@@ -52,6 +55,9 @@ class TripDelayTimer {
   /// The differential current of the latest records that were not healthy, and their tick.
   std::int64_t last_current_ = 0;
   Tick last_current_tick_;
+  /// When that current last doubled, and its lowest value since.
+  Tick last_rise_tick_;
+  std::int64_t lowest_current_ = 0;
   /// The result of extrapolate_decay() for the first healthy records after those.
   Timestamp decay_end_;
   /// The tick of the latest clearance, and the first after its phasors had settled whose records were not healthy.

@@ -138,7 +138,8 @@ class OutcomeCheck {
   /// The delay starts when the phasors show the fault.
   bool has_ended_within_trip_delay(const Demand& demand) const {
     const Duration delay = get_trip_delay(analysis_.get_zone(demand.zone).settings);
-    return delay > 0ms && demand.span.until <= demand.span.from + kFilterMemory + delay;
+    // The delay cannot start while another fault holds the current under the pickup.
+    return delay > 0ms && demand.span.until <= demand.span.from + demand.masked_duration + kFilterMemory + delay;
   }
 
   bool has_tripped_within_trip_delay(const Demand& demand, const FaultReport& result) const {

@@ -136,6 +136,20 @@ const std::vector<Demand*>* find_group_of_tick(const RunAnalysis& analysis, cons
   return nullptr;
 }
 
+/// The same, but a breaker between two elements can fail in the zone of either of its terminals. That depends on which
+/// side tripped it first, and check_breaker_sets() expects the same breakers of both.
+const std::vector<Demand*>* find_group_of_window(const RunAnalysis& analysis, const DemandGroups& groups,
+                                                 const ZoneConfig& zone, Tick tick, Timestamp estimate) {
+  const std::vector<Demand*>* group = find_group_of_tick(analysis, groups, zone, tick, estimate);
+  for (const Demand& demand : analysis.demands) {
+    if (group == nullptr && zone.kind == ZoneKind::breaker_failure && demand.kind == DemandKind::breaker_failure &&
+        analysis.get_failed_breaker(analysis.get_zone(demand.zone)) == analysis.get_failed_breaker(zone)) {
+      group = find_group_of_tick(analysis, groups, analysis.get_zone(demand.zone), tick, estimate);
+    }
+  }
+  return group;
+}
+
 void match_windows(RunAnalysis& analysis) {
   const DemandGroups demands_by_start = merge_overlapping_demands(analysis);
   for (const IndexedWindow& window : analysis.windows) {
@@ -146,7 +160,7 @@ void match_windows(RunAnalysis& analysis) {
     }
     const ZoneConfig& zone = analysis.get_zone(window.first.zone);
     const Timestamp estimate = window.second.estimate_true_time(*tick);
-    if (const auto* group = find_group_of_tick(analysis, demands_by_start, zone, *tick, estimate)) {
+    if (const auto* group = find_group_of_window(analysis, demands_by_start, zone, *tick, estimate)) {
       for (Demand* member : *group) {
         member->windows.push_back(&window);
       }

@@ -56,6 +56,24 @@ TEST_F(BreakerMonitorTest, IgnoresTheSubsidenceCurrentOfASaturatedCt) {
   EXPECT_TRUE(advance_time(100ms, subsidence, false).empty());
 }
 
+TEST_F(BreakerMonitorTest, ExternalTripStartsNoTimerAfterAnInterruption) {
+  TerminalMeasurement subsidence = make_measurement(2);
+  subsidence.distortion_pu = {1.2, 1.2, 1.2};
+  TerminalMeasurement dc_offset = make_measurement(0);
+  dc_offset.tick_current = make_balanced(0.2);
+  const auto start_timer_after = [&](const TerminalMeasurement& measurement) {
+    advance_time(20ms, make_measurement(100));
+    const Tick trip_tick = tick;
+    advance_time(50ms, make_measurement(100));
+    advance_time(25ms, measurement);
+    advance_time(5ms, make_measurement(2));
+    return monitor.on_external_trip(trip_tick, tick, {}, {trip_tick});
+  };
+  EXPECT_FALSE(start_timer_after(subsidence));
+  EXPECT_FALSE(start_timer_after(dc_offset));
+  EXPECT_TRUE(start_timer_after(make_measurement(2)));
+}
+
 TEST_F(BreakerMonitorTest, ReportsAFailureWhenCurrentReturnsAfterTheTimeout) {
   monitor.on_trip(kTripTick, kTripTick);
   EXPECT_TRUE(advance_time(110ms, make_measurement(2)).empty());

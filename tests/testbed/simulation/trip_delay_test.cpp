@@ -148,6 +148,32 @@ event = [{at_ms = 0, action = "storm", count = 20, duration_ms = 1500, local_cle
   }
 }
 
+/// A line's fault at 200 ms saturates a CT of its bus, which `bus_fault_keys` then fault.
+Report simulate_bus_fault_after_saturation(const std::string& bus_fault_keys) {
+  const std::string text = fmt::format(R"(
+seed = 39
+duration_ms = 600
+network.delay_ms = [2, 9]
+grid = {{substations = 10, station_layouts = "mixed"}}
+protection.trip_delay_ms = 256
+event = [{{at_ms = 200, action = "fault", name = "f0", type = "ag", single_pole = true, reclose_after_ms = 257, local_clear_ms = 66, ct_saturation = true}},
+         {{action = "fault", relative_to = "f0", relation = "adjacent", element = "bus", ct_saturation = true, {}}}]
+)",
+                                       bus_fault_keys);
+  const Scenario scenario = parse_scenario(text, "saturation.toml");
+  return check_run(simulate_scenario(scenario, make_plan(scenario)).record);
+}
+
+TEST(DelayedBus, MismatchOfASaturatedCtDoesNotStartTheDelay) {
+  EXPECT_THAT(simulate_bus_fault_after_saturation("at_ms = 331").violations, testing::IsEmpty());
+}
+
+TEST(DelayedBus, MismatchOfASaturatedCtDoesNotDateAClearance) {
+  const Report report = simulate_bus_fault_after_saturation("at_ms = 300, local_clear_ms = 50");
+  EXPECT_THAT(report.violations, testing::IsEmpty());
+  EXPECT_EQ(report.faults.at(1).outcome, FaultOutcome::refused);
+}
+
 TEST(DelayedLine, BoltedCloseInFaultIsNotReadAsMisaligned) {
   const std::string text = R"(
 seed = 9

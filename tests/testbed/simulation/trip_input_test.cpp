@@ -226,7 +226,7 @@ Report simulate_shared_breaker(const std::string& first_keys, const std::string&
                   "single_pole = true, {}}}, {{action = 'fault', element_name = 'ASH-CAR', position = 0.2, {}}}]",
                   get_station_example_path("breaker-and-a-half").string(), first_keys, second_keys),
       "shared_breaker.toml");
-  const Report report = check_run(simulate_scenario(scenario, make_plan(scenario)).record);
+  Report report = check_run(simulate_scenario(scenario, make_plan(scenario)).record);
   EXPECT_THAT(report.violations, IsEmpty());
   EXPECT_THAT(report.invalid_reasons, IsEmpty());
   return report;
@@ -247,6 +247,19 @@ TEST(SharedBreaker, RecloseForOneLineJustAfterATripForTheOtherIsNoFailure) {
 TEST(BackupDutyRegression, LockoutOfABreakerThatAnotherRecloserHasClosedIsNotRequired) {
   const CampaignOptions options{.failure_class = FailureClass::backup_duty, .one_core_percent = 0};
   EXPECT_THAT(execute_campaign_run(options, 840187).failures, IsEmpty());
+}
+
+TEST(BackupDutyRegression, MaskedFaultsAreJudgedFromTheirPickupAndAWeakStuckEndIsNoClearance) {
+  const CampaignOptions options{
+      .failure_class = FailureClass::backup_duty, .area_sizes = std::array{5, 8}, .one_core_percent = 100};
+  for (const std::uint64_t seed : {850000, 850105}) {
+    EXPECT_THAT(execute_campaign_run(options, seed).failures, IsEmpty()) << seed;
+  }
+}
+
+TEST(BackupDutyRegression, StuckBreakerMayFailAfterTheStageOfItsNeighbor) {
+  const CampaignOptions options{.failure_class = FailureClass::backup_duty, .one_core_percent = 0};
+  EXPECT_THAT(execute_campaign_run(options, 840291).failures, IsEmpty());
 }
 
 TEST(BackupDutyRegression, WeakFaultThatOutlastsTheDelayIsNotClearedByMain) {
