@@ -8,7 +8,7 @@ endif()
 set(CMAKE_BUILD_TYPE Release CACHE STRING "Build type")
 set(CMAKE_CXX_FLAGS_RELEASE "-O2 -DNDEBUG" CACHE STRING "Compiler flags of the Release build type")
 
-project(wabp VERSION 0.6.0 DESCRIPTION "Wide-area backup protection" LANGUAGES C CXX)
+project(wabp VERSION 0.7.0 DESCRIPTION "Wide-area backup protection" LANGUAGES C CXX)
 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
