@@ -24,3 +24,6 @@ hidden the true refusals of a lone holder.
 
 A row now reads `unconfirmed` if only one log is readable, all its refusals are deferred ones of one master, and the peer's coverage entries do not include the window. Those entries follow the peer's decisions in the
 replicated log. The holder's refusals and those of substations are unchanged. The cost: a master that is alone and without authority shows its refusals as `unconfirmed`, since it cannot tell a dead peer from a partition.
+
+**That rule was too narrow** (`losses`, 7100039). One end was cut off together with the standby and logged `no_holder`, while the holder tripped the other end. The row then had two reporters, and read `refused`.
+A substation's refusal says as little about the peer as the standby's does, so it no longer ends the doubt. The cost: from one log alone, a fault during an outage of both masters reads `unconfirmed` with the reason `no_holder`.

@@ -13,6 +13,12 @@ using OrderedJson = nlohmann::ordered_json;
 /// Returns the fault's merged outcome. A breaker's acknowledgement overrides what any master reported.
 OrderedJson summarize_fault(const FaultHistory& fault);
 
+/// Returns the latest of the targets' final results that accepted the decision.
+std::optional<TargetResult> find_last_acceptance(const FaultHistory& fault);
+
+/// Returns whether `result` is the final result of its substation in `fault`.
+bool has_final_result(const FaultHistory& fault, const TargetResult& result);
+
 /// Returns `complete` and the fields that explain it, with at most `gap_limit` of the `gaps`. Call it after
 /// reading.
 OrderedJson describe_completeness(const MergedHistory& history, std::size_t gap_limit = SIZE_MAX);

@@ -59,7 +59,7 @@ OrderedJson describe_rule(const ZoneSettings& settings, const Evidence& evidence
 template <class Entry>
 void add_evidence(const FaultHistory& fault, const std::vector<Entry>& entries, OrderedJson& explanation) {
   for (const Entry& entry : entries) {
-    const bool is_commanding_master = explanation["master"] == fault.catalog->get_node_name(entry.master);
+    const bool is_commanding_master = explanation["master"] == fault.get_node_name(entry.master);
     if (entry.evidence.records.empty() || !(explanation["frames"].empty() || is_commanding_master)) {
       continue;
     }
@@ -148,7 +148,7 @@ OrderedJson make_timeline(const FaultHistory& fault) {
   std::multimap<Timestamp, OrderedJson> steps;
   const auto add_step = [&](Timestamp time, NodeId node, std::string_view step, const std::string& detail) {
     steps.emplace(time, OrderedJson{{"offset_ms", to_milliseconds(time - fault.window.start)},
-                                    {"node", fault.catalog->get_node_name(node)},
+                                    {"node", fault.get_node_name(node)},
                                     {"step", step},
                                     {"detail", detail}});
   };

@@ -19,9 +19,20 @@ struct FaultHistory {
   bool is_saved = false;
   /// The logs have only refusals, and lack the reports of a master that may have held authority.
   bool may_lack_decision = false;
+  /// Of each log that has one of `entries`. They are of several areas if the zone was moving between them.
+  std::set<const AreaCatalog*> source_catalogs;
+
+  /// Also knows the masters of the other areas in `source_catalogs`.
+  std::string get_node_name(NodeId node) const {
+    const auto found = std::ranges::find_if(source_catalogs, [&](const AreaCatalog* source) {
+      return source->get_area().id != catalog->get_area().id && is_master(source->get_area(), node);
+    });
+    return (found == source_catalogs.end() ? catalog : *found)->get_node_name(node);
+  }
 
   void add_entries(const FaultHistory& source) {
     entries.insert(source.entries.begin(), source.entries.end());
+    source_catalogs.insert(source.source_catalogs.begin(), source.source_catalogs.end());
     decision_copy_count += source.decision_copy_count;
     is_saved |= source.is_saved;
   }

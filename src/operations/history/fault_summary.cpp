@@ -33,6 +33,16 @@ struct FaultFacts {
     breaker_sets.emplace(decision.breakers.begin(), decision.breakers.end());
   }
 
+  std::optional<TargetResult> find_last_acceptance() const {
+    std::optional<TargetResult> last;
+    for (const auto& [substation, result] : results) {
+      if (is_accepted(result.verdict) && (!last || result.time > last->time)) {
+        last = result;
+      }
+    }
+    return last;
+  }
+
   std::set<std::set<TerminalId>> breaker_sets;
   std::map<NodeId, TargetResult> results;
   /// When each master received the last required frame.
@@ -105,7 +115,6 @@ void add_execution(const FaultHistory& fault, const FaultFacts& facts, OrderedJs
   for (const TerminalId breaker : *facts.breaker_sets.begin()) {
     summary["breakers"].push_back(catalog.get_terminal_name(breaker));
   }
-  std::optional<TargetResult> last_acceptance;
   std::optional<Verdict> inhibition;
   Outcome outcome = facts.results.empty() ? Outcome::unconfirmed : Outcome::on_time;
   for (const NodeId target : find_targets(fault, facts)) {
@@ -116,7 +125,6 @@ void add_execution(const FaultHistory& fault, const FaultFacts& facts, OrderedJs
       outcome = facts.is_proven_late ? Outcome::late : Outcome::unconfirmed;
       continue;
     }
-    last_acceptance = std::ranges::max(last_acceptance.value_or(*result), *result, {}, &TargetResult::time);
     inhibition = is_inhibited(result->verdict) ? result->verdict : inhibition;
     if (result->verdict == Verdict::executed || result->verdict == Verdict::partly_blocked) {
       summary["executed_substations"].push_back(catalog.get_node_name(target));
@@ -130,6 +138,7 @@ void add_execution(const FaultHistory& fault, const FaultFacts& facts, OrderedJs
   } else if (outcome == Outcome::late && summary["reason"].is_null()) {
     summary["reason"] = "not_received";
   }
+  const std::optional<TargetResult> last_acceptance = facts.find_last_acceptance();
   if (!last_acceptance) {
     return;
   }
@@ -142,6 +151,16 @@ void add_execution(const FaultHistory& fault, const FaultFacts& facts, OrderedJs
 }
 
 }  // namespace
+
+std::optional<TargetResult> find_last_acceptance(const FaultHistory& fault) {
+  return FaultFacts(fault).find_last_acceptance();
+}
+
+bool has_final_result(const FaultHistory& fault, const TargetResult& result) {
+  const FaultFacts facts(fault);
+  const auto found = facts.results.find(result.substation);
+  return found != facts.results.end() && found->second == result;
+}
 
 OrderedJson describe_completeness(const MergedHistory& history, std::size_t gap_limit) {
   std::vector<AreaGap> gaps = history.find_gaps();

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <unordered_map>
 
+#include "operations/history/decision_record.hpp"
 #include "operations/history/superseded_refusals.hpp"
 #include "operations/history/text_formats.hpp"
 
@@ -60,6 +61,30 @@ std::set<NodeId> list_zone_substations(const AreaCatalog& catalog,
 
 void include_tick(TickInterval& interval, Tick tick) {
   interval = {std::min(interval.from, tick), std::max(interval.until, tick + 1ms)};
+}
+
+/// Merges what each area has logged about one window. Every area of a substation gets the refusals of a zone that has
+/// been removed, and during a rollout two areas may decide. The result has the catalog and the copy count of the area
+/// whose command was accepted last, or else of the first that decided, or else of the first that has the zone.
+FaultHistory merge_area_windows(std::map<AreaId, FaultHistory> area_windows) {
+  if (area_windows.size() == 1) {
+    return std::move(area_windows.begin()->second);
+  }
+  FaultHistory merged = area_windows.begin()->second;
+  for (const auto& [id, window] : area_windows) {
+    merged.add_entries(window);
+  }
+  const std::optional<TargetResult> acceptance = find_last_acceptance(merged);
+  const auto get_priority = [&](const auto& area_window) {
+    const FaultHistory& window = area_window.second;
+    return std::tuple(acceptance && has_final_result(window, *acceptance), window.decision_copy_count > 0,
+                      window.catalog->find_zone(window.window.zone) != nullptr);
+  };
+  const FaultHistory& owner = std::ranges::max_element(area_windows, {}, get_priority)->second;
+  merged.catalog = owner.catalog;
+  merged.decision_copy_count = owner.decision_copy_count;
+  merged.is_saved = owner.is_saved;
+  return merged;
 }
 
 }  // namespace
@@ -404,12 +429,16 @@ std::optional<FaultHistory> MergedHistory::read_fault() {
   FaultHistory fault = std::move(*row);
   // A saved mark is out of date if the peer has lost its disk since, so it counts only if that log is unreadable.
   const AreaId area = fault.catalog->get_area().id;
-  const bool has_both_logs = find_intact_cursors(area).size() > 1;
-  if (has_both_logs) {
+  const std::vector<const Cursor*> cursors = find_intact_cursors(area);
+  if (cursors.size() > 1) {
     fault.is_saved = fault.decision_copy_count > 1;
   }
   fault.catalog = &get_catalogs(area).find_fault_catalog(fault.window, fault.entries);
-  fault.may_lack_decision = !has_both_logs && may_lack_peer_decision(fault, areas_.at(area).coverage);
+  if (cursors.size() < 2) {
+    const MasterConfig& master = (cursors.empty() ? areas_.at(area).catalog : cursors[0]->source.catalog)->get_master();
+    fault.may_lack_decision =
+        may_lack_peer_decision(fault, areas_.at(area).coverage, get_peer_master(master.area, master.id));
+  }
   return fault;
 }
 
@@ -432,6 +461,7 @@ void MergedHistory::load_page(Cursor& cursor, const LogPage& page) {
     } else if (const Window* window = get_window(entry)) {
       FaultHistory& fault = faults.try_emplace(*window, FaultHistory{cursor.source.catalog, *window}).first->second;
       fault.entries.insert(page_entry.bytes);
+      fault.source_catalogs.insert(cursor.source.catalog);
       if (get_decision(entry) != nullptr) {
         fault.decision_copy_count = 1;
         fault.is_saved |= page_entry.is_saved;
@@ -460,20 +490,22 @@ std::optional<FaultHistory> MergedHistory::merge_next_window() {
   if (next == nullptr) {
     return std::nullopt;
   }
-  FaultHistory merged{next->catalog, next->window};
+  const Window window = next->window;
+  std::map<AreaId, FaultHistory> area_windows;
   for (Cursor& cursor : cursors_) {
-    if (!cursor.windows.empty() && cursor.windows.front().window == merged.window) {
-      // Every area of a substation gets the refusals of a zone that has been removed. During a rollout, one area
-      // may refuse what another decides.
-      if (merged.catalog->find_zone(merged.window.zone) == nullptr ||
-          (merged.decision_copy_count == 0 && cursor.windows.front().decision_copy_count > 0)) {
-        merged.catalog = cursor.windows.front().catalog;
+    if (!cursor.windows.empty() && cursor.windows.front().window == window) {
+      const AreaCatalog* catalog = cursor.source.catalog;
+      FaultHistory& merged =
+          area_windows.try_emplace(catalog->get_area().id, FaultHistory{catalog, window}).first->second;
+      // One master of an area may have newer files than the other.
+      if (merged.catalog->find_zone(window.zone) == nullptr) {
+        merged.catalog = catalog;
       }
       merged.add_entries(cursor.windows.front());
       cursor.windows.pop_front();
     }
   }
-  return merged;
+  return merge_area_windows(std::move(area_windows));
 }
 
 std::optional<FaultHistory> MergedHistory::read_next_window() {
@@ -500,20 +532,30 @@ std::optional<FaultHistory> find_fault(MergedHistory& history, const Window& win
 }
 
 FaultSearch search_fault(const HistorySourceProvider& get_sources, const Window& window) {
-  FaultSearch search{MergedHistory(get_sources(window.zone), window)};
-  search.fault = find_fault(search.history, window);
-  const auto is_decided = [](const FaultSearch& result) {
-    return result.fault && result.fault->decision_copy_count > 0;
+  const auto search_sources = [&](const std::vector<HistorySource>& sources) {
+    FaultSearch search{MergedHistory(sources, window)};
+    search.fault = find_fault(search.history, window);
+    return search;
   };
-  if (!is_decided(search)) {
-    FaultSearch grid_search{MergedHistory(get_sources(std::nullopt), window)};
-    grid_search.fault = find_fault(grid_search.history, window);
-    // The gaps of unrelated areas do not concern a refusal.
-    if (!search.fault || is_decided(grid_search)) {
-      return grid_search;
-    }
+  // No other area's entries can change a decision that every target has executed.
+  if (FaultSearch search = search_sources(get_sources(window.zone));
+      search.fault && summarize_fault(*search.fault)["outcome"] == get_name(Outcome::on_time)) {
+    return search;
   }
-  return search;
+  std::vector<HistorySource> sources = get_sources(std::nullopt);
+  FaultSearch grid_search = search_sources(sources);
+  const auto is_unrelated = [&](const HistorySource& source) {
+    const auto is_same_area = [&](const AreaCatalog* other) {
+      return other->get_area().id == source.catalog->get_area().id;
+    };
+    return source.catalog->find_zone(window.zone) == nullptr &&
+           std::ranges::none_of(grid_search.fault->source_catalogs, is_same_area);
+  };
+  // The gaps and errors of unrelated areas do not concern the fault.
+  if (!grid_search.fault || std::erase_if(sources, is_unrelated) == 0) {
+    return grid_search;
+  }
+  return {search_sources(sources).history, std::move(grid_search.fault)};
 }
 
 std::string describe_missing_fault(const MergedHistory& history, const Window& window) {

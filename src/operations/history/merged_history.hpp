@@ -156,7 +156,8 @@ struct FaultSearch {
   std::optional<FaultHistory> fault;
 };
 
-/// Searches the logs of the zone's area for `window`, and then all logs, because another area may have owned the zone.
+/// Returns the row that a query of all logs lists for `window`, because another area may have owned the zone. `history`
+/// has only the areas that own the zone or have logged the fault.
 FaultSearch search_fault(const HistorySourceProvider& get_sources, const Window& window);
 
 /// Returns the error message for a `window` that find_fault() did not find.

@@ -20,21 +20,20 @@ void erase_superseded_refusals(FaultHistory& window, const AreaCoverage& coverag
   });
 }
 
-bool may_lack_peer_decision(const FaultHistory& fault, const AreaCoverage& coverage) {
+bool may_lack_peer_decision(const FaultHistory& fault, const AreaCoverage& coverage, NodeId peer) {
   const std::vector<RefusalEntry> refusals = fault.get_own_refusals();
   const ZoneConfig* zone = fault.catalog->find_zone(fault.window.zone);
   const AreaConfig& area = fault.catalog->get_area();
-  if (fault.decision_copy_count > 0 || refusals.empty() || zone == nullptr || !is_master(area, refusals[0].reporter)) {
+  if (fault.decision_copy_count > 0 || refusals.empty() || zone == nullptr) {
     return false;
   }
-  // Only a master without authority defers its refusal. Complete records of a clearance exclude a trip.
+  // Every node but the holder defers its refusal. Complete records of a clearance exclude a trip.
   const auto is_deferred = [&](const RefusalEntry& entry) {
-    return entry.reporter == refusals[0].reporter && entry.refusal.reason != RefusalReason::cleared_by_main &&
+    return entry.reporter != peer && entry.refusal.reason != RefusalReason::cleared_by_main &&
            entry.time >= entry.refusal.window.start + get_deferral_time(area.timing);
   };
   const Tick close_tick = to_tick(get_window_close_time(fault.window, zone->settings, area.timing));
-  return std::ranges::all_of(refusals, is_deferred) &&
-         !coverage.has_reports_of(get_peer_master(area, refusals[0].reporter), {fault.window.start, close_tick});
+  return std::ranges::all_of(refusals, is_deferred) && !coverage.has_reports_of(peer, {fault.window.start, close_tick});
 }
 
 }  // namespace wabp

@@ -56,6 +56,11 @@ AreaEvent read_area_event(const std::vector<HistorySource>& sources, const Fault
       .history = MergedHistory(
           sources, PageQuery{.first = range.from, .last = range.until - 1ms, .includes_local_entries = true})};
   while (std::optional<FaultHistory> row = event.history.read_fault()) {
+    // `fault` also has the entries of another area that ran its zone.
+    if (row->window == fault.window) {
+      row->entries.insert(fault.entries.begin(), fault.entries.end());
+      row->source_catalogs.insert(fault.source_catalogs.begin(), fault.source_catalogs.end());
+    }
     event.faults.push_back(std::move(*row));
   }
   FaultHistory entries;

@@ -113,7 +113,12 @@ EventRows collect_rows(const AreaEvent& event) {
   }
   for (const SwitchingEntry& entry : event.switchings) {
     if (entry.time >= event.range.from) {
-      rows.push_back(make_terminal_row(catalog, entry.terminal, entry.time,
+      // The area may have gained or lost the terminal between this entry and the fault.
+      const AreaCatalog& terminal_catalog =
+          event.history.get_catalogs(catalog.get_area().id).find_catalog(entry.time, [&](const AreaCatalog& candidate) {
+            return candidate.has_terminal(entry.terminal);
+          });
+      rows.push_back(make_terminal_row(terminal_catalog, entry.terminal, entry.time,
                                        entry.is_closed ? "breaker_closed" : "breaker_opened"));
       if (!entry.is_closed) {
         add_preceding_command(event, entry.terminal, rows.back());

@@ -207,6 +207,13 @@ TEST_F(HistoryRows, RefusalOfAStandbyIsUnconfirmedWithoutTheHoldersReports) {
   refusal.time = Timestamp{1500ms};
   EXPECT_EQ(get_outcome({refusal, make_holder_coverage(Tick{900ms})}), "unconfirmed");
   EXPECT_EQ(get_outcome({refusal, make_holder_coverage(Tick{1200ms})}), "refused");
+  // One end that hears no holder does not show that the other end had no command.
+  RefusalEntry end_refusal = refusal;
+  end_refusal.reporter = NodeId{999};
+  end_refusal.refusal.reason = RefusalReason::no_holder;
+  EXPECT_EQ(get_outcome({refusal, end_refusal}), "unconfirmed");
+  EXPECT_EQ(get_outcome({end_refusal}), "unconfirmed");
+  EXPECT_EQ(get_outcome({refusal, end_refusal, make_holder_coverage(Tick{1200ms})}), "refused");
   write_log(primary.runtime.data_directory, {.entries = {make_holder_coverage(Tick{900ms})}});
   EXPECT_EQ(get_outcome({refusal}), "refused");
 }

@@ -1,1 +1,1 @@
-wabp_add_tests(catalog wabp_history wabp_plan_revision)
+wabp_add_tests(catalog wabp_monitor)

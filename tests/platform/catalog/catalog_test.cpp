@@ -3,6 +3,7 @@
 #include "common/core/errors.hpp"
 #include "operations/history/audit_trail.hpp"
 #include "operations/history/zone_selection.hpp"
+#include "operations/monitor/event_sequence.hpp"
 #include "planning/planner/deployment.hpp"
 #include "planning/planner/node_config.hpp"
 #include "planning/planner/scenario_plan.hpp"
@@ -231,6 +232,89 @@ TEST_F(CatalogTest, ATripByTheZonesFormerAreaOutranksTheRefusalOfItsNewOne) {
   EXPECT_EQ(search.fault.value().decision_copy_count, 1);
   EXPECT_EQ(search.fault.value().catalog->get_area().id, AreaId{0});
   EXPECT_EQ(explain_fault(search_fault(get_sources, refused_window).fault.value())["outcome"], "refused");
+}
+
+TEST_F(CatalogTest, AnEventReportNamesABreakerThatTheAreaLostBeforeTheFault) {
+  const ZoneTerminal breaker = first_zone.breakers.at(0);
+  const std::string breaker_name = AreaCatalog(config).get_terminal_name(breaker.terminal);
+  run_master(0s, {SwitchingEntry{breaker.terminal, kCatalogTestStart + 1s}});
+  remove_zones_of(breaker.substation);
+  const DecisionEntry decision = make_decision(1400ms);
+  run_master(1200ms, {decision});
+  const AreaCatalog catalog(config);
+  MergedHistory history(make_sources(catalog), decision.decision.window);
+  const AreaEvent event = read_area_event(make_sources(catalog), history.read_fault().value());
+  EXPECT_THAT(format_event_sequence(event), HasSubstr('"' + breaker_name + '"'));
+}
+
+/// Two areas run `first_zone` at once, as during the deployment of its move from area 0 to area 1.
+class MovingZoneHistoryTest : public CatalogTest {
+ protected:
+  static constexpr NodeId kNewMaster{60'000};
+
+  /// Logs the entries in one master of each area.
+  void run_areas(const std::vector<LogEntry>& former_entries, const std::vector<LogEntry>& new_entries) {
+    run_master(0s, former_entries);
+    sources.push_back(start_second_area());
+    config.master.zones = {first_zone};
+    config.master.id = kNewMaster;
+    config.master.name = "new-primary";
+    config.master.area.masters = {kNewMaster, NodeId{60'001}};
+    run_master(0s, new_entries);
+    sources.push_back(make_sources(new_catalog.emplace(config)).front());
+  }
+
+  /// Expects that the explanation agrees with the listed row in either order of the sources, and returns it.
+  OrderedJson explain_listed_row() {
+    const auto get_sources = [&](std::optional<ZoneId> zone) { return zone ? make_sources(*new_catalog) : sources; };
+    OrderedJson explanation;
+    for (int round = 0; round < 2; ++round) {
+      std::ranges::reverse(sources);
+      const FaultHistory row = MergedHistory(sources, PageQuery{}).read_fault().value();
+      explanation = explain_fault(search_fault(get_sources, row.window).fault.value());
+      const OrderedJson summary = summarize_fault(row);
+      for (const auto& [key, value] : summary.items()) {
+        EXPECT_EQ(explanation[key], value) << key;
+      }
+    }
+    return explanation;
+  }
+
+  const NodeId former_master = config.master.id;
+  const std::string former_master_name = config.master.name;
+  const DecisionEntry decision = make_decision(1s);
+  const Window window = decision.decision.window;
+  std::optional<AreaCatalog> new_catalog;
+  std::vector<HistorySource> sources;
+};
+
+TEST_F(MovingZoneHistoryTest, ARowNamesTheAreaAndMasterWhoseCommandWasAccepted) {
+  const NodeId target = first_zone.terminals.front().substation;
+  DecisionEntry new_decision = decision;
+  new_decision.master = kNewMaster;
+  run_areas(
+      {decision, OutcomeEntry{former_master, window, Outcome::late, {{target, Verdict::blocked, Epoch{2}}}}},
+      {new_decision, OutcomeEntry{kNewMaster, window, Outcome::late, {{target, Verdict::config_mismatch, Epoch{4}}}}});
+  const OrderedJson explanation = explain_listed_row();
+  EXPECT_EQ(explanation["area"], 0);
+  EXPECT_EQ(explanation["epoch"], 2);
+  EXPECT_EQ(explanation["master"], former_master_name);
+  EXPECT_THAT(explanation["timeline"].dump(), HasSubstr("new-primary"));
+  const FaultHistory row = MergedHistory(sources, PageQuery{}).read_fault().value();
+  // One master of each area does not make two copies.
+  EXPECT_EQ(row.decision_copy_count, 1);
+  EXPECT_THAT(format_event_sequence(read_area_event({sources.front()}, row)), HasSubstr("config_mismatch"));
+}
+
+TEST_F(MovingZoneHistoryTest, AnExplanationHasTheRefusalsOfBothAreas) {
+  const auto make_refusal = [&](NodeId reporter, Duration delay, const ZoneTerminal& missing) {
+    const Window candidate{window.zone, window.stage, to_tick(window.start + delay)};
+    return RefusalEntry{reporter, {candidate, RefusalReason::missing_frames, {missing.substation}}};
+  };
+  run_areas({make_refusal(former_master, 0ms, first_zone.terminals.at(0))},
+            {make_refusal(kNewMaster, 0ms, first_zone.terminals.at(1)),
+             make_refusal(kNewMaster, 1ms, first_zone.terminals.at(1))});
+  EXPECT_EQ(explain_listed_row()["missing_substations"].size(), 2);
 }
 
 TEST_F(CatalogTest, TheTimeBetweenTheTwoAreasOfAZoneIsAGap) {
