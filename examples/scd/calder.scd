@@ -133,6 +133,14 @@
           </Address>
         </GSE>
       </ConnectedAP>
+      <ConnectedAP iedName="MAIN2" apName="AP1">
+        <GSE ldInst="PROT" cbName="Trip">
+          <Address>
+            <P type="MAC-Address">01-0C-CD-01-00-18</P>
+            <P type="APPID">0018</P>
+          </Address>
+        </GSE>
+      </ConnectedAP>
       <ConnectedAP iedName="WABP" apName="AP1">
         <GSE ldInst="PROT" cbName="Trips">
           <Address>
@@ -319,6 +327,22 @@
               <FCDA ldInst="PROT" lnClass="PTRC" lnInst="1" doName="Tr" fc="ST"/>
             </DataSet>
             <GSEControl name="Trip" datSet="Trip" appID="CAL_MAIN1" confRev="1"/>
+          </LN0>
+          <LN lnClass="PTRC" inst="1" lnType="PTRC"/>
+        </LDevice>
+      </Server>
+    </AccessPoint>
+  </IED>
+  <IED name="MAIN2">
+    <AccessPoint name="AP1">
+      <Server>
+        <Authentication/>
+        <LDevice inst="PROT">
+          <LN0 lnClass="LLN0" inst="" lnType="LLN0">
+            <DataSet name="Trip">
+              <FCDA ldInst="PROT" lnClass="PTRC" lnInst="1" doName="Tr" fc="ST"/>
+            </DataSet>
+            <GSEControl name="Trip" datSet="Trip" appID="CAL_MAIN2" confRev="1"/>
           </LN0>
           <LN lnClass="PTRC" inst="1" lnType="PTRC"/>
         </LDevice>

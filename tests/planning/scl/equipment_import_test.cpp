@@ -82,6 +82,8 @@ TEST_F(EquipmentImportTest, CountsTheMembersOfStructuresWithTheFunctionalConstra
                           R"(quality_index = 3, disconnector = "DS1" })"));
   EXPECT_THAT(format_inputs(positions.trip_inputs.value()),
               ElementsAre(R"({ terminal = "L2 at Calder 220kV", gocb_ref = "MAIN1PROT/LLN0$GO$Trip", conf_rev = 1, )"
+                          "entry_index = 0, quality_index = 4 }",
+                          R"({ terminal = "L2 at Calder 220kV", gocb_ref = "MAIN2PROT/LLN0$GO$Trip", conf_rev = 1, )"
                           "entry_index = 0, quality_index = 4 }"));
 }
 
@@ -135,6 +137,7 @@ TEST_F(EquipmentImportTest, NamesEachOptionalSignalThatIsNotMapped) {
   replace_text(mapping, "CAL/D1/Q02/BC1,reversed,CAL_MUB", "");
   replace_text(mapping, "CAL/D1/Q03/QA1", "");
   replace_text(mapping, "MAIN1PROT/PTRC1", "");
+  replace_text(mapping, "MAIN2PROT/PTRC1", "");
   EXPECT_THAT(import_example().notes,
               ElementsAre(R"(not mapped: trip_input "L2 at Calder 220kV": those of the configuration are removed)",
                           R"(not mapped: disconnector "DS1": it counts as closed)",
@@ -191,7 +194,7 @@ TEST_F(EquipmentImportTest, ListsEveryRowThatCannotBeMapped) {
             "s.scd cannot be imported:\n"
             R"(m.csv:2: voltage "Calder 220kV" from "CAL/D1/W1/BU2": s.scd has no such ConductingEquipment; expected )"
             "its path, or the logical nodes of phases A, B and C\n"
-            R"(m.csv:14: breaker "feeder at Calder 220kV" from "CAL/D1/Q03/BC1": s.scd:65: CAL/D1/Q03/BC1 has )"
+            R"(m.csv:15: breaker "feeder at Calder 220kV" from "CAL/D1/Q03/BC1": s.scd:65: CAL/D1/Q03/BC1 has )"
             R"(type="CTR"; expected CBR)");
 }
 
@@ -278,7 +281,7 @@ INSTANTIATE_TEST_SUITE_P(
         {"MissingSourceColumn", "source", "path", R"(:1: the column "source" is missing)"},
         {"MissingPolarityColumn", "polarity", "sign", "must be normal or reversed"},
         {"UnknownSignal", "voltage", "volts", R"(:2: signal "volts" is unknown)"},
-        {"UnknownName", "current,L3", "current,L4", R"(:8: name "L4 at Calder 220kV" has no current)"},
+        {"UnknownName", "current,L3", "current,L4", R"(:9: name "L4 at Calder 220kV" has no current)"},
         {"MissingPolarity", "normal,CAL_MUA", ",CAL_MUA", R"(:3: polarity "" must be normal or reversed)"},
         {"ReversedPosition", "Q01/QA1,", "Q01/QA1,reversed", "does not apply to a breaker"},
         {"UnselectedCore", "normal,CAL_MUA", "normal,", "has several cores"},

@@ -101,6 +101,7 @@ class ScdImportTest : public ClusterTest {
     publish("BCU2CTRL/LLN0$GO$Pos", 2, {quality, closed});
     publish("CAL_Q03_CTRL/LLN0$GO$Pos", 3, {closed, quality});
     publish("MAIN1PROT/LLN0$GO$Trip", 1, {{kStructureTag, join_elements({flag, flag, flag, flag, quality, time})}});
+    publish("MAIN2PROT/LLN0$GO$Trip", 1, {{kStructureTag, join_elements({flag, flag, flag, flag, quality, time})}});
   }
 
   /// For s0, `wabp scd` replaces all but `max_delay`, which allows for a slow host.
