@@ -21,6 +21,9 @@ constexpr std::int64_t kSustainedRmsPercent = 120;
 constexpr std::int64_t kMaxHiddenLossMultiple = 2;
 /// Of the steady charging current. The charge of a full swing of the voltage gives 3, and samples can add to its mean.
 constexpr std::int64_t kMaxRingingMultiple = 5;
+/// Six ticks of a sinusoid with one sign change its phasor by at least a quarter of their peak, so an end picks up at a
+/// larger through current than this.
+constexpr std::int64_t kMaxRunToPickupRatio = 4;
 /// In each tick.
 constexpr std::int64_t kThroughRetentionPercent = 95;
 
@@ -225,13 +228,19 @@ bool has_differential_outlasted_pulse(const ZoneSettings& settings, ZoneRecords 
                                      follows_pulse(2 * kLatestTickCount - 1) ? later.preceding_records : ZoneRecords{});
   // An end that has not picked up yet has no samples, although its current may have changed by twice the pickup. The
   // samples of a gradual fault hold only its growth, so the limit is lower for a weak decision.
-  const std::int64_t least_current =
-      std::min(2 * get_pickup_current(settings), compute_flow_threshold(evidence, kMinSustainedPhasorPercent));
+  const std::int64_t weak_current = compute_flow_threshold(evidence, kMinSustainedPhasorPercent);
+  const std::int64_t least_current = std::min(2 * get_pickup_current(settings), weak_current);
+  const bool has_unsampled_end = std::ranges::any_of(later.preceding_records, [](const TerminalRecord* end) {
+    return !end->samples && end->has_flag(TerminalFlag::breaker_closed);
+  });
+  const std::int64_t least_run_current =
+      has_unsampled_end ? std::min(kMaxRunToPickupRatio * get_pickup_current(settings), weak_current) : least_current;
   for (std::size_t phase = 0; phase < kPhaseCount; ++phase) {
     const bool is_large = differential.exceeds_current(phase, least_current);
     // A saturated CT reports only a small part of its current, but with one sign for longer than a line rings.
-    const bool has_long_run = differential.get_sustained(phase) * preceding.get_sustained(phase) > 0 &&
-                              (is_large || preceding.exceeds_current(phase, least_current));
+    const bool has_long_run =
+        differential.get_sustained(phase) * preceding.get_sustained(phase) > 0 &&
+        (differential.exceeds_current(phase, least_run_current) || preceding.exceeds_current(phase, least_run_current));
     const bool is_sustained = has_long_run || (is_large && differential.is_strongly_sustained(phase));
     const bool is_decided_phase =
         is_flowing(evidence, phase) &&

@@ -78,3 +78,4 @@ wabp_add_pulse_test(end_without_samples 230kv/through_fault_c800-88001-000-2 --s
 wabp_add_pulse_test(leaving_the_filter 230kv/ct_saturation-88001-003 --seed 8103 --number 945 --timings before)
 wabp_add_pulse_test(after_a_discharge 400kv/field-51001-005 --seed 702 --number 591 --timings onset)
 wabp_add_pulse_test(taken_for_a_tap 230kv/field-73019-002 --seed 811 --number 2175 --timings onset)
+wabp_add_pulse_test(weak_through_current 400kv/through_fault_c400-73019-003 --seed 812 --number 2904 --timings onset)
