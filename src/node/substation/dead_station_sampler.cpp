@@ -20,6 +20,8 @@ constexpr Duration kMaxRiseTime = 16ms;
 constexpr double kMinStepShare = 0.1;
 constexpr double kMinCurrentStepPu = 0.05;
 constexpr double kMinVoltageStepPu = 0.005;
+/// A phase with less may have a blown fuse, and then shows no step.
+constexpr double kMinMeasuredVoltagePu = 0.05;
 
 Phasor compute_negative_sequence(const ThreePhase& phasors) {
   return compute_positive_sequence({phasors[0], phasors[2], phasors[1]});
@@ -104,7 +106,8 @@ bool DeadStationSampler::has_undervoltage(const Terminal& terminal, const ThreeP
 bool DeadStationSampler::has_step(const Reading& earlier, const Reading& later) {
   // Saturation changes the reading of a steady current. A step of the true current changes the voltage drop alike.
   if ((earlier.may_be_saturated || later.may_be_saturated) && earlier.voltage && later.voltage &&
-      earlier.is_closed == later.is_closed) {
+      earlier.is_closed == later.is_closed &&
+      std::min(get_min_magnitude(*earlier.voltage), get_min_magnitude(*later.voltage)) > kMinMeasuredVoltagePu) {
     const double drop_pu = 1 - std::max(get_min_magnitude(*earlier.voltage), get_min_magnitude(*later.voltage));
     return !std::ranges::equal(*earlier.voltage, *later.voltage, [&](Phasor before, Phasor after) {
       return std::abs(get_magnitude(after) - get_magnitude(before)) <=

@@ -27,17 +27,20 @@ constexpr std::chrono::milliseconds kMaxOnsetGap = 3ms;
 
 /// Returns when the fault began that `records` of `tick` show after a gap, or Tick{} if they do not tell.
 Tick find_onset(const ZoneSettings& settings, Tick tick, ZoneRecords records, const RuleResult& result) {
-  const Tick onset = std::min(tick, result.window ? result.window->start : result.delayed_start.value_or(tick));
-  // A long pickup renews its `since`, so the checkpoint before it must be healthy.
-  const auto index = static_cast<std::size_t>((get_checkpoint_tick(tick) - get_checkpoint_tick(onset - kMaxOnsetGap)) /
-                                              kCheckpointInterval);
-  const bool has_checkpoint = std::ranges::all_of(records, [&](const TerminalRecord* record) {
-    return index < record->checkpoints.size() && record->checkpoints[index].is_usable();
-  });
-  return has_checkpoint &&
-                 make_checkpoint_differential(settings, records, index).exceeds_characteristic(kDropoutPercent)
-             ? Tick{}
-             : onset;
+  // A pickup may be older than the fault, and a long one renews its `since`. So a branch's checkpoints take precedence.
+  for (std::size_t index = 0;; ++index) {
+    std::chrono::milliseconds change_offset = kCheckpointInterval;
+    for (const TerminalRecord* record : records) {
+      if (index >= record->checkpoints.size() || !record->checkpoints[index].is_usable()) {
+        const Tick start = result.window ? result.window->start : result.delayed_start.value_or(tick);
+        return index == 0 ? std::min(tick, start) : Tick{};
+      }
+      change_offset = std::min(change_offset, std::chrono::milliseconds{record->checkpoints[index].change_offset_ms});
+    }
+    if (!make_checkpoint_differential(settings, records, index).exceeds_characteristic(kDropoutPercent)) {
+      return std::min(tick, get_checkpoint_tick(tick) - kCheckpointInterval * static_cast<int>(index) + change_offset);
+    }
+  }
 }
 
 std::int64_t compute_largest_differential(const ZoneSettings& settings, ZoneRecords records) {

@@ -211,6 +211,11 @@ TEST_F(DeadStation, CheckerDerivesTheFarEndsFromThePlant) {
                                                testing::HasSubstr("without a record of feeder at EAS230")));
 }
 
+TEST(DeadStationCampaign, FailedVtHidesNoStepBetweenTwoFaults) {
+  const CampaignOptions options{.failure_class = FailureClass::silent_station, .one_core_percent = 0};
+  EXPECT_THAT(execute_campaign_run(options, 860012).failures, testing::IsEmpty());
+}
+
 TEST(DeadStationCampaign, StageTripsDeadStationsAndNoSilentOnes) {
   CampaignOptions options{.failure_class = FailureClass::dead_station, .area_sizes = std::array{8, 8}};
   const CampaignRun dead = execute_campaign_run(options, 1);

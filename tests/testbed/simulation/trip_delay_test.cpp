@@ -129,6 +129,18 @@ TEST(TripDelayBesideALongLine, LossesOfTheThroughFaultAreNoUnexplainedDifferenti
   EXPECT_EQ(run.count_outcomes(FaultOutcome::cleared_by_main), 1);
 }
 
+TEST(TripDelayAfterSwitching, OlderPickupDoesNotAgeTheFault) {
+  const SimulatedRun run = simulate_without_refusal(R"(
+seed = 870003
+duration_ms = 1400
+grid = {substations = 16, station_layouts = "mixed"}
+protection.trip_delay_ms = 100
+event = [{at_ms = 650, action = "fault", element_name = "bus s0000 230kV B", local_clear_ms = 70},
+         {at_ms = 1100, action = "fault", element_name = "line s0000-s0001 230kV #1", type = "ag", local_clear_ms = 63}]
+)");
+  EXPECT_EQ(run.count_outcomes(FaultOutcome::cleared_by_main), 2);
+}
+
 TEST(TripDelayInAStorm, OnlyTheFaultsThatMainProtectionMissesAreTripped) {
   const Scenario scenario = parse_scenario(R"(
 seed = 2
