@@ -68,9 +68,9 @@ Start with [the main job and its target](main-job-and-target.md), [handover](han
 - [saturation-at-bays](saturation-at-bays.md): 98.2% of the faults in stations were on time, against a goal of 99.9%. Most misses follow another fault.
 - [trip-delay-overshoot](trip-delay-overshoot.md): A delayed zone waits while its differential falls, and decides on persistent evidence: 2 late faults of 2,456 instead of 22 of 1,542.
 - [cleared-by-main-protection](cleared-by-main-protection.md): A fault that main protection clears within the delay is logged like a refusal, and shown as an outcome of its own.
-- [trip-inputs](trip-inputs.md): A relay's trip starts the breaker-failure timer only together with the zone's differential.
+- [trip-inputs](trip-inputs.md): No measurement can verify one trip input, so the breaker-failure timer needs two, and the zone's differential.
 - [lockout](lockout.md): The lockout is a latch that ends once the breaker has been closed for 3 s, and needs no storage.
-- [dead-station-stage](dead-station-stage.md): The far ends exchange samples and each runs the rule. All of them opened within 350 ms in 97.7% of the faults.
+- [dead-station-stage](dead-station-stage.md): The far ends exchange samples, each runs the rule, and a step of a current restarts the delay. All of them opened within 350 ms in 97.7% of the faults.
 
 ## Clocks
 

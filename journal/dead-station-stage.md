@@ -11,7 +11,7 @@ zones was refused once in each window. Silence proves nothing, so the stage need
 | A compact statement of each far end in the command, with tags | By estimate, seven statements fit a datagram only with samples 16 ms apart. That leaves no margin within 350 ms |
 | The far ends send their recent samples to each other and to the masters (chosen) | The command carries no evidence, and each far end runs the rule on what it received. It needs the paths between neighbors, which the dry run supervises |
 
-A report has the whole history, 48 samples, so the rule is a pure function of one tick's reports, any lost report is replaced 8 ms later, and a new master needs no state. A far end reports only while it does not hear the station, and
+A report has the whole history, so the rule is a pure function of one tick's reports, any lost report is replaced 8 ms later, and a new master needs no state. A far end reports only while it does not hear the station, and
 only about one delay after its current has changed. The others echo. Reports begin 32 ms early, so the echoes and the masters' vetoes add no delay.
 
 The zone has no `terminals`. The engine, the frames and the monitors therefore ignore it, while commands, blocks, dry runs and rollouts treat it like any zone. Its window starts when the delay ends, as a breaker failure's does, so
@@ -34,6 +34,34 @@ the limit of 256 ms on trip delays does not apply. Authority and orders are unch
 | The simulator's record is enough for the checker | On real processes the record file omitted the zone's new field, and a correct trip read as a violation | `Topology::dead_stations` |
 | Zone ids are as many as the elements | Every revision of a plan with the stage was refused as outdated | The count includes these zones |
 
+## Two faults that read as one
+
+The phasor filter bridges a pause of 12 ms, and overlapping faults have none. So the stage tripped a cut-off station whose relays had cleared each of two faults in time: in 121 executions over 240 such pairs on the ring example.
+The checker had united overlapping faults, and now demands that one fault outlast the delay.
+
+| Option | Verdict |
+|---|---|
+| Detect shorter pauses | Rejected: overlapping faults have none |
+| Refuse at any change of the currents | Rejected: the far end of a faulted line opens by its own relay in most real cases, and the stage would refuse them all |
+| Ignore a change that a far end's opening explains | Rejected: that is also how the first of two faults ends |
+| Compare the reported sequence sums | Rejected: they add parallel lines, and have 7 bits |
+| Each far end flags a step of 10% in any phase of any CT, and the delay restarts | Chosen |
+
+The reference precedes the onset, so the history grew from 48 to 76 samples, and a far end may have 8 CTs instead of 16 to fit a datagram. A restart must come within one delay of the onset. Every tick that could trip
+has then seen it, so a fault still has one window. The onset's own step lasts under 40 ms, which no breaker beats.
+
+| Version | Far ends open within 350 ms, of 300 faults at dead stations |
+|---|---|
+| No restart | 289 |
+| Steps of the currents | 273: a CT that leaves saturation is a step |
+| Steps of the voltage drop instead, while a CT may be saturated | 289 |
+
+The voltage was a wrong guess in part: a blown VT fuse reads a steady 0, and hid the step in seed 860012. A phase under 0.05 pu now leaves the test to the current.
+
+**Cost.** If the far end of a faulted line opens by itself after 50 to 100 ms, the stage trips as many faults (154 of 180), about 85 ms later: those that it ends last 360 to 420 ms instead of 298 to 318.
+
+**What no rule can tell.** Two overlapping faults at the same electrical point, such as on a bus and just behind one of its feeders, give the currents of one lasting fault.
+
 ## Results
 
 `wabp campaign --class dead_station,silent_station`, with a delay of 250 ms, 10 to 40 substations, and waveforms in a quarter of the runs.
@@ -53,5 +81,6 @@ Those 150 faults made 150 rows of the stage and 27 others. The others do not nam
 - A fault that begins while the lines already have an undervoltage is refused.
 - A station on a tie between two areas' lines would need one area to hear all its far ends.
 - The record has no delivery times of reports, so the checker takes the master's word for the time of the last required one.
-- The planner's link loads omit the probes, and the reports: about 650 bytes each 8 ms to each other far end and master, while a disturbance lasts beside a silent station.
-- The rule has not run on the transient test's waveforms, whose faults end after 80 ms, and the node fuzzer has no such zone.
+- The planner's link loads have the reports about one silent station at a time, and omit the probes.
+- A stage that stays silent is no violation if the fault has its own row, because a weak fault shows no inflow. None of 600 faults of up to 20 ohm lacked the stage's row.
+- The rule has not run on the transient test's waveforms, whose faults end after 80 ms.

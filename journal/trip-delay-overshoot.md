@@ -35,6 +35,21 @@ clearing on radial lines, whose far bus loses the phase: 5 of 1,542. One end wit
 another fault to end reported a masked bus fault as cleared 22 ms too late, which the checker caught, so the proof must come within 38 ms of the delay's end.
 A single-pole clearing during another fault on the same phase nearby still reads `refused`.
 
+## When a fault began and ended
+
+The timer took the first tick that was not healthy for the fault's start, and the first healthy one, less a cycle, for its end. Fresh seeds, areas of 5 to 8 substations, and 160 runs with saturated CTs and adjacent faults showed each to be wrong:
+
+| Case | Wrong result | Rule |
+|---|---|---|
+| A weak fault reads healthy 16 ms after its end (seed 9026) | `cleared_by_main` after 123 ms | The fall of the differential is extrapolated to 0 |
+| A restarted master sees the last 20 ms of a fault (830099) | `cleared_by_main` after 497 ms | After a gap, the checkpoints date the onset. The pickup's `since` was tried first, and refused 3 of 917 clearances that followed a switching |
+| A stuck end with a weak infeed, masked by another fault (850105) | `cleared_by_main` after 495 ms | A closed end without voltage is exempt only if it has no current at all |
+| An external fault saturates a CT, and the zone's own fault follows within the window | A trip 23 to 91 ms early, in 3 of 40 runs | The delay counts from the last tick that did not operate. If the window closes first, the fault is refused |
+| The same, cleared by main protection | A row dated 100 to 140 ms early, in 2 of 40 runs | The fault starts where it operated, or where its differential last doubled. The earlier refusal then stays |
+
+On 300 campaign runs (14,659 faults) the rules for masked ends and earlier mismatches, in their first form, turned 3 trips and 37 clearances into refusals.
+A single-pole clearing during another fault on that phase stays `refused`: a closed pole without voltage has no current either.
+
 ## Two faults found on the way
 
 - After a reclose, a reference from the first fault made the same current no change. An end with a disconnector then latched "not coupled", and refused the reclose. An open terminal now drops its old references.

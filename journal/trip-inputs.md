@@ -44,6 +44,21 @@ The simulator has two inputs for each breaker, and a failure affects one of them
 **Former attempts,** all removed. Of 72 faults with an input that stuck 0 to 90 ms after the inception, the first version tripped 31 healthy buses. "Another breaker has opened" stopped those, but in
 seed 6042 a bay of a faulted bus opened for its own fault. "And no third has an overcurrent" failed in seed 7029, where the far end lost its source. "At a bus with voltage" failed in 9021.
 
+## What the timer's late start hid
+
+The timer is created after two thirds of the timeout, and at first looked only at the currents of that tick. With two inputs in place, three healthy trips remained, none with a wrong input:
+
+| Case | Found by | Rule |
+|---|---|---|
+| A breaker between two lines opens for one, and the other's recloser closes it 40 ms later, while the inputs are still asserted | 1 of 300 campaign runs (seed 840100) | A faulted pole must have conducted without a pause since the trip |
+| After single-pole clearing, a saturated CT's DC offset keeps the tick current over the detector, and its end gives a phasor of 0.14 pu | 1 of 40 runs with saturation and adjacent faults | A phasor under the detector, or a subsidence current, is a pause too |
+| That breaker has a single-pole trip for one line, while the other has a fault in other phases and its relays fail | Reading, then a simulation | Unless each other line of the breaker is proven healthy at the trip, no pole may have paused |
+
+For the last, "no timer if exactly one pole has paused" was rejected: the healthy phase of any two-phase fault loses its load when the far end opens.
+Creating the timer at the edge was rejected too, for the refusals that normal clearing would then cause.
+
+**Cost.** Of 200 faults with a stuck breaker and a trip delay of 256 ms, 195 ended within 240 ms, against 197 with the former rule. The median is 196 ms, against 195.
+
 ## Current in a pole that had opened
 
 In seed 8016 a single-pole clearing at a ring bus tripped the stage, and a guard was added: no timer while a faulted pole has under half the current of the others. The guess was a CT's subsidence current.
