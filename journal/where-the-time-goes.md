@@ -208,3 +208,8 @@ One core is enough. A host of two substations was idle for 60% of the time, and 
 
 The faults of the stalling master were missed 1.5 to 3.4 times as often as its peer's, although its probes were only 1.4 to 2.3 times as late. **A probe is timed from its sending, so it omits the stalls of its sender,** during which a master's deadline runs.
 Each host now also counts the pairs from their due times, with one for each interval of a stall. That is a second figure, to explain the gap; the targets stay with the first.
+
+## The whole grid on 789 machines
+
+Questions: with each witness on a machine of its own, do the authority's misses fall to one area's level? And does anything in the product or the testbed grow with the number of machines, such as the coordinator's
+connections, the feed, or the records? Only separate machines show that. The smallest cluster with at most two substations on a machine has 660 of those and 80 witnesses with one core each, 32 masters with 6, 16 distributors with 3, and a coordinator with 8.
