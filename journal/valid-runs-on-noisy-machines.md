@@ -12,6 +12,7 @@ Four of seven runs on one set of 32 machines were invalid, and so was each of th
 | 156 gaps "although a node could cover" | A heartbeat that had queued for hundreds of milliseconds ended the outage, while the feed behind it was still late | The age of a heartbeat counts from its sending |
 | 15 more gaps of 2 to 100 ms | Probably a lag and a network delay that were each under their thresholds of 200 ms. The feed has 245 ms for both | The thresholds are 100 and 140 ms |
 | 2 of P1: "no master had the frame" | By the code, a substation that stalls between reading its clock and sending a frame's copy looks like one whose clock has stepped back, and the recorder replaced the first delivery with the copy's. Both substations had stalled for 80 ms | A negative offset counts only once the stated times have gone back |
+| 1 of P6 on 500 machines: a breaker-failure stage "but that breaker had not failed" | An outage of 367 ms held back a substation's trip signals. This breaker's two were sent at 59,035 and 59,151 ms and received at 59,161 and 59,166, so it conducted until 59,216, and the stage at 59,156 was right. The checker required every signal to be late, and the second was not | Only the first signal that the breaker received counts |
 | 158 refusals of healthy zones | In the case that I traced, both masters were up to 500 ms behind | None here: that is the product's overload |
 
 Wrong guess: that those refusals were superseded ones, which the checker excuses only beside a recorded stall, and that the real network's queues explained them. Excusing every superseded refusal between machines removed none of them, so that exemption was not kept.

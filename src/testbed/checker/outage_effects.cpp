@@ -66,11 +66,18 @@ bool is_caused_by_feed_outage(const RunAnalysis& facts, const Window& window) {
   if (zone.kind != ZoneKind::breaker_failure || !has_feed_outage(facts, zone.terminals.at(0).substation, timer_span)) {
     return false;
   }
-  // After a timely signal the breaker opened, whatever the substation was able to measure.
-  const std::vector<LateTripSignal> late_signals = find_late_trip_signals(facts.record);
-  const auto is_cause = [&](const TripSignal& signal) {
-    return signal.breaker == facts.get_failed_breaker(zone) &&
-           timer_span.widen_by(kFilterMemory, 0s).contains(signal.sent_at);
+  // After a timely signal the breaker opened, whatever the substation was able to measure. It acts on the first signal
+  // that it receives, so a later one says nothing.
+  const TripSignal* first_signal = nullptr;
+  for (const TripSignal& signal : facts.record.trip_signals) {
+    if (signal.breaker == facts.get_failed_breaker(zone) &&
+        timer_span.widen_by(kFilterMemory, 0s).contains(signal.sent_at) &&
+        (first_signal == nullptr || signal.received_at < first_signal->received_at)) {
+      first_signal = &signal;
+    }
+  }
+  const auto is_first = [&](const LateTripSignal& late) {
+    return late.signal.breaker == first_signal->breaker && late.signal.received_at == first_signal->received_at;
   };
   const auto has_started_timer = [&](const IndexedWindow& other) {
     const CommandResult* execution = other.second.find_execution(zone.terminals[0].substation);
@@ -80,8 +87,7 @@ bool is_caused_by_feed_outage(const RunAnalysis& facts, const Window& window) {
                               &ZoneTerminal::terminal) > 0;
   };
   return std::ranges::any_of(facts.windows, has_started_timer) &&
-         std::ranges::count_if(facts.record.trip_signals, is_cause) ==
-             std::ranges::count_if(late_signals, is_cause, &LateTripSignal::signal);
+         (first_signal == nullptr || std::ranges::any_of(find_late_trip_signals(facts.record), is_first));
 }
 
 void report_outages(const RunFacts& facts, Report& report) {

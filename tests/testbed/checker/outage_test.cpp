@@ -113,6 +113,21 @@ TEST_F(RealOutage, ATripSignalThatAnOutageHeldBackExplainsABreakerFailureStage) 
   EXPECT_EQ(get_exit_status(expect_no_violation()), 0);
 }
 
+TEST_F(RealOutage, OnlyTheFirstTripSignalThatABreakerReceivesCounts) {
+  add_breaker_failure_stage();
+  BreakerOperation& operation = record.grid.breaker_operations.at(1);
+  const Timestamp sent_at = operation.tripped_at;
+  record.trip_signals = {{operation.breaker, sent_at, sent_at + 125ms},
+                         {operation.breaker, sent_at + 100ms, sent_at + 130ms}};
+  operation.tripped_at = sent_at + 125ms;
+  operation.opened_at = sent_at + 165ms;
+  expect_no_violation();
+  record.trip_signals[1] = {operation.breaker, sent_at + 1ms, sent_at + 2ms};
+  operation.tripped_at = sent_at + 2ms;
+  operation.opened_at = sent_at + 42ms;
+  expect_violation(Promise::p6, "that breaker had not failed");
+}
+
 TEST_F(RealOutage, AnOutageExplainsNoBreakerFailureStageAfterATimelyTripSignal) {
   add_breaker_failure_stage();
   const BreakerOperation& operation = record.grid.breaker_operations.at(1);
