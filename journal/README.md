@@ -16,7 +16,7 @@ Start with [the main job and its target](main-job-and-target.md), [handover](han
 - [real-schemes-handover](real-schemes-handover.md): No surveyed exclusive failover meets 15 ms, so both masters decide all the time and only the release is exclusive.
 - [latency-from-inception](latency-from-inception.md): The delay over Sampled Values was the rule's bound from earlier faults, not the adapters. A weaker bound missed the goal too, and was not applied.
 - [time-to-the-trip-signal](time-to-the-trip-signal.md): A line's floor is 12.5 ms with a round trip of 10 ms. A reply between the ends and a shorter impulse bound gave 13.4 / 18.6 ms (p50 / p99).
-- [where-the-time-goes](where-the-time-goes.md): On 32 machines the median from inception was 18.9 ms against a floor of 14.2, mostly from the real network. The whole grid on 199 overloaded machines missed 46%.
+- [where-the-time-goes](where-the-time-goes.md): The whole grid on 500 machines has 93 to 95% on time beside 96 to 97% of bare probes. Its median from inception is 18.0 ms against a floor of 13.5, mostly from the real network.
 - [benchmark-runs](benchmark-runs.md): Nine series on one machine, with their seeds. The host's other load decides the tails.
 
 ## Authority

@@ -209,7 +209,60 @@ One core is enough. A host of two substations was idle for 60% of the time, and 
 The faults of the stalling master were missed 1.5 to 3.4 times as often as its peer's, although its probes were only 1.4 to 2.3 times as late. **A probe is timed from its sending, so it omits the stalls of its sender,** during which a master's deadline runs.
 Each host now also counts the pairs from their due times, with one for each interval of a stall. That is a second figure, to explain the gap; the targets stay with the first.
 
-## The whole grid on 789 machines
+## The whole grid on 500 machines
 
 Questions: with each witness on a machine of its own, do the authority's misses fall to one area's level? And does anything in the product or the testbed grow with the number of machines, such as the coordinator's
 connections, the feed, or the records? Only separate machines show that. The smallest cluster with at most two substations on a machine has 660 of those and 80 witnesses with one core each, 32 masters with 6, 16 distributors with 3, and a coordinator with 8.
+
+The pool refused more than 500 machines that day. So the other 1,320 substations share 371 machines with 2 cores, three or four on each.
+The coordinator had 6 cores. The product is that of ad30ec2, with default settings. In every run, four holders were killed in mid-decision at 60 s, and two masters' machines lost their power within the next 6 s.
+
+| Run | Exit status | Violations | Missed | Probe late, all / faulted lines | From its due time | Worst area (its probe) | Interrupted faults missed | Handovers | Miss stages | Simulator lag, p99.9, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Seed 621 | 0 | 0 | 1148 of 23040, 4.98% | 2.83% / 2.77% | 3.19% | 11.32% (5.17% / 6.65%) | 1 of 4, 25.00% | 351 | frames 5, master 38, authority 39, network 773, substation 205, testbed 88 | 20.0 |
+| Seed 622-total | 0 | 0 | 954 of 23040, 4.14% | 1.17% / 1.38% | 1.25% | 15.21% (4.34% / 6.72%) | 0 of 4, 0.00% | 387 | frames 9, master 28, authority 35, network 457, substation 333, testbed 91 | 24.8 |
+| Seed 623 | 0 | 0 | 1449 of 23040, 6.29% | 3.70% / 3.62% | 4.08% | 11.60% (5.44% / 5.91%) | 0 of 4, 0.00% | 346 | frames 7, master 27, authority 29, network 1007, substation 236, testbed 143 | 27.0 |
+| Seed 624 | 0 | 0 | 1608 of 23040, 6.98% | 3.32% / 3.63% | 3.67% | 14.38% (3.27% / 4.33%) | 1 of 4, 25.00% | 307 | frames 14, master 48, authority 24, network 1094, substation 246, testbed 182 | 73.2 |
+
+All four are valid. The first had one flag of P6, which was [the checker's error](valid-runs-on-noisy-machines.md); the table has the verdict after its correction. In two runs, outages of the testbed held back trip signals, so 8 and 16 breaker-failure stages tripped for breakers that had not failed.
+
+The three runs with `added`:
+
+| Phase of the faults on time, ms | Floor, p50 | p50 / p90 / p99 / max | Above the floor |
+| --- | --- | --- | --- |
+| Detection | 1.00 | 1.00 / 1.00 / 4.00 / 68.00 | 0.00 / 0.00 / 0.00 / 0.00 |
+| Frames to the master | 6.19 | 8.21 / 11.04 / 18.18 / 78.91 | 1.67 / 4.36 / 11.87 / 71.74 |
+| Master | 0.00 | 0.17 / 0.59 / 1.90 / 7.71 | 0.17 / 0.59 / 1.90 / 7.71 |
+| Command, until verified | 6.19 | 8.22 / 10.77 / 13.68 / 14.87 | 1.71 / 4.17 / 7.38 / 11.95 |
+| Interlock | 0.00 | 0.00 / 0.74 / 5.30 / 10.64 | 0.00 / 0.74 / 5.30 / 10.64 |
+| From the last required frame | 6.19 | 8.68 / 11.39 / 14.18 / 14.96 | 2.17 / 5.26 / 8.71 / 12.04 |
+| From inception | 13.52 | 17.97 / 23.26 / 31.65 / 88.39 | 4.17 / 8.93 / 17.23 / 73.05 |
+| From inception, with the misses |  | 18.43 / 25.97 / miss / miss |  |
+
+| Hosts: % of all cores, median (most) | Count | user | kernel | disk | steal | idle | master | substation | emulator | distributor |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| distributor | 48 | 7.3 (9) | 11.8 (17) | 0.1 (0) | 2.1 (18) | 78.7 (86) | 0.0 (0) | 0.0 (0) | 0.0 (0) | 6.9 (9) |
+| master | 78 | 9.0 (12) | 26.9 (32) | 1.6 (3) | 7.2 (58) | 53.4 (69) | 9.4 (11) | 0.0 (0) | 4.4 (5) | 0.0 (0) |
+| other | 15 | 7.3 (10) | 25.1 (28) | 1.2 (1) | 7.7 (14) | 56.8 (81) | 0.0 (0) | 0.0 (0) | 3.6 (4) | 0.0 (0) |
+| substation | 1353 | 6.6 (59) | 14.1 (51) | 0.4 (1) | 2.6 (55) | 69.2 (93) | 0.0 (0) | 11.2 (26) | 4.0 (17) | 0.0 (0) |
+
+| Target | Result |
+|---|---|
+| Misses within 1.5 times the probe's | Missed: 1.76, 1.70 and 2.10 times; with `total`, 3.5 |
+| Within twice the probe's in the worst area | Missed: 2.2, 2.1 and 4.4 times; with `total`, 3.5 |
+| Simulator lag under 10 ms at p99.9 | Missed: 20 to 73 ms. It was 16 to 21 ms in nearly all areas alike, which points at stalls of the sequencer's host; not traced |
+| Records under 50 MB | Missed: 60 to 64 MB for 72 s, which is 50 to 53 MB for 60 s |
+| 99.9% on time with `total` | Missed: 95.9%, beside a probe of 98.8% |
+
+**Nothing grew with the number of machines.** Every area was protected within 2 s of the start, the coordinator was idle for 81% of the time, and the records are as large as on 199 machines. With witnesses on machines of their own, the misses for authority fell from 5.4% to 0.13%, and the handovers from 1,900 to 340.
+
+**Failures cost little.** Of the 16 faults that a kill interrupted, 14 were on time. The eight power losses struck five holders, and 6 of the 55 faults in the next half second of those five areas were missed. No power loss was timed to interrupt a decision.
+
+**The machines waited,** for 53 to 79% of the time. The median from inception is 18.0 ms against a floor of 13.5. The master takes 0.17 ms of that gap, and the two crossings of the real network 3.4.
+
+**What stands in the way.** The stage `network` alone is 1.2 to 1.4 times the probe's share, and 1.05 to 1.3 times that of the probe from its due time. So my guess that the sender's stalls explain the gap was mostly wrong: they add a tenth to the probe.
+The rest is what the probe does not cross. The stage `substation` adds 1.0 point, and is mostly the interlock, which needs the far end's records over a third real path. The link emulator's stalls add 0.6 points, and the master 0.16.
+With `total`, the interlock's misses double, from 160 to 300. There every datagram also passes the receiving host's delay line, and the probe does not; that was not traced further.
+A further gain must come from the interlock, which cannot be weakened without healthy trips on pulses, or from quieter machines.
+
+A stall also leaves the zones beside a fault unobserved, and those are refused: 790 to 3,340 rows for healthy zones in a run, against 60 for 400 faults on 32 machines.
