@@ -7,23 +7,16 @@
 #include "common/core/address_text.hpp"
 #include "common/core/errors.hpp"
 #include "common/wire/authority_messages.hpp"
+#include "platform/config/sign_validation.hpp"
+#include "platform/config/station_validation.hpp"
 #include "platform/config/toml_location.hpp"
 #include "platform/config/toml_writer.hpp"
+#include "platform/config/zone_validation.hpp"
 
 namespace wabp {
 namespace {
 
 using NodeSet = std::set<NodeId>;
-
-/// Rejects negative numbers and durations among the members of `settings`.
-template <class Settings>
-void validate_signs(const Settings& settings, const TomlLocation& location) {
-  for_each_toml_member(settings, [&]<class Member>(const std::string& key, const Member& member) {
-    if constexpr (std::is_signed_v<Member> || std::is_same_v<Member, Duration>) {
-      location[key].check_condition(member >= Member{}, "must not be negative");
-    }
-  });
-}
 
 void validate_timing(const AreaConfig& area, const TomlLocation& location) {
   const TomlLocation timing = location["timing"];
@@ -68,136 +61,6 @@ NodeSet validate_area(const AreaConfig& area, const TomlLocation& location) {
   validate_timing(area, location);
   location["operators"].for_each_element(area.operators, validate_operator);
   return nodes;
-}
-
-void validate_zone_settings(const ZoneSettings& settings, const TomlLocation& location) {
-  validate_signs(settings, location);
-  location["pickup_milli_pu"].check_condition(settings.pickup_milli_pu > 0, "must be positive");
-  location["slope1_percent"].check_condition(settings.slope1_percent <= 100, "expected at most 100");
-  location["slope2_percent"].check_condition(settings.slope2_percent <= 100, "expected at most 100");
-  location["trip_delay_ms"].check_condition(settings.trip_delay <= kMaxTripDelay, "expected at most {}",
-                                            to_milliseconds(kMaxTripDelay));
-}
-
-/// Checks that ZoneConfig::ends partitions the zone's terminals and breakers.
-void validate_ends(const ZoneConfig& zone, const TomlLocation& location) {
-  location["ends"].check_condition(
-      !zone.ends || (is_branch_kind(zone.kind) && zone.ends->size() >= 2 && zone.ends->size() <= kMaxZoneSubstations),
-      "expected 2 to {} ends, and only in a line or transformer", kMaxZoneSubstations);
-  location["far_breakers"].check_condition(!zone.far_breakers || zone.kind == ZoneKind::breaker_failure,
-                                           "expected only in a breaker_failure zone");
-  location["busbar_breakers"].check_condition(
-      !zone.busbar_breakers || (!is_branch_kind(zone.kind) && zone.busbar_breakers->size() <= kMaxBusbarBays),
-      "expected at most {} elements, and only in a bus or breaker_failure zone", kMaxBusbarBays);
-  if (!zone.ends) {
-    return;
-  }
-  const auto validate_partition = [&](const char* key, std::vector<TerminalId> ZoneEnd::*list,
-                                      std::vector<ZoneTerminal> remaining) {
-    location["ends"].for_each_element(*zone.ends, [&](const ZoneEnd& end, const TomlLocation& end_location) {
-      end_location[key].check_condition(!(end.*list).empty(), "expected at least one element");
-      std::optional<NodeId> substation;
-      end_location[key].for_each_element(end.*list, [&](TerminalId id, const TomlLocation& element) {
-        const auto member = std::ranges::find(remaining, id, &ZoneTerminal::terminal);
-        element.check_condition(member != remaining.end(), "not among the zone's {}, or listed twice", key);
-        element.check_condition(substation.value_or(member->substation) == member->substation,
-                                "the {} of an end must be in one substation", key);
-        substation = member->substation;
-        remaining.erase(member);
-      });
-    });
-    location["ends"].check_condition(remaining.empty(), "{} of the zone's {} are in no end", remaining.size(), key);
-  };
-  validate_partition("terminals", &ZoneEnd::terminals, zone.terminals);
-  validate_partition("breakers", &ZoneEnd::breakers, zone.breakers);
-}
-
-/// Also calls `validate_terminal(terminal, location)` for each far terminal.
-template <class TerminalValidator>
-void validate_dead_station(const ZoneConfig& zone, const TomlLocation& location, TerminalValidator validate_terminal) {
-  const DeadStationConfig& station = *zone.dead_station;
-  location["delay_ms"].check_condition(station.delay >= kMinDeadStationDelay && station.delay <= kMaxDeadStationDelay,
-                                       "expected {} to {}", to_milliseconds(kMinDeadStationDelay),
-                                       to_milliseconds(kMaxDeadStationDelay));
-  location["load_milli_pu"].check_condition(station.load_milli_pu >= 0, "must not be negative");
-  location["far_terminals"].check_condition(station.far_terminals.size() <= kMaxZoneTerminals,
-                                            "expected at most {} elements", kMaxZoneTerminals);
-  std::set<TerminalId> ids;
-  std::map<NodeId, std::size_t> terminal_counts;
-  location["far_terminals"].for_each_element(station.far_terminals, [&](const FarTerminal& far,
-                                                                        const TomlLocation& element) {
-    element["terminal"].check_condition(ids.insert(far.terminal).second, "listed twice");
-    element["substation"].check_condition(
-        far.substation != station.substation &&
-            std::ranges::count(zone.breakers, far.substation, &ZoneTerminal::substation) > 0,
-        "expected a substation with one of the zone's breakers, other than the dead station");
-    element["substation"].check_condition(++terminal_counts[far.substation] <= kMaxFarTerminalsPerSubstation,
-                                          "a substation has at most {} far terminals", kMaxFarTerminalsPerSubstation);
-    element["clock_number"].check_condition(far.clock_number >= 0 && far.clock_number < 12, "must be from 0 to 11");
-    validate_terminal(ZoneTerminal{far.terminal, far.substation}, element);
-  });
-  location["far_terminals"].check_condition(terminal_counts.size() == get_substations(zone.breakers).size(),
-                                            "expected a terminal in each substation with one of the zone's breakers");
-}
-
-/// Also calls `validate_terminal(terminal, location)` for each terminal and breaker.
-template <class TerminalValidator>
-void validate_zone(const ZoneConfig& zone, const TomlLocation& location, TerminalValidator validate_terminal) {
-  const auto validate_list = [&](const std::vector<ZoneTerminal>& terminals, const TomlLocation& list,
-                                 std::size_t limit) {
-    list.check_condition(!terminals.empty() && terminals.size() <= limit, "expected 1 to {} elements", limit);
-    std::set<TerminalId> ids;
-    NodeSet substations;
-    list.for_each_element(terminals, [&](const ZoneTerminal& terminal, const TomlLocation& element) {
-      element["terminal"].check_condition(ids.insert(terminal.terminal).second, "listed twice");
-      substations.insert(terminal.substation);
-      const std::size_t max_count = zone.dead_station ? kMaxTargetSubstations : kMaxZoneSubstations;
-      element["substation"].check_condition(substations.size() <= max_count, "a zone spans at most {} substations",
-                                            max_count);
-      validate_terminal(terminal, element);
-    });
-  };
-  const std::size_t max_end_count =
-      zone.kind == ZoneKind::breaker_failure ? 1 : (zone.ends ? kMaxBranchTerminals : kMaxZoneSubstations);
-  location["dead_station"].check_condition(zone.dead_station.has_value() == (zone.kind == ZoneKind::dead_station),
-                                           "expected exactly in a zone of the kind dead_station");
-  if (!zone.dead_station) {
-    validate_list(zone.terminals, location["terminals"],
-                  zone.kind == ZoneKind::bus ? kMaxZoneTerminals : max_end_count);
-  }
-  validate_list(zone.breakers, location["breakers"], kMaxZoneBreakers);
-  if (zone.dead_station) {
-    location["terminals"].check_condition(zone.terminals.empty() && !zone.busbar_breakers,
-                                          "a dead_station zone has neither terminals nor busbar_breakers");
-    validate_dead_station(zone, location["dead_station"], validate_terminal);
-  }
-  validate_ends(zone, location);
-  const std::size_t max_remote_count = zone.ends ? kMaxRemoteTerminals : kMaxZoneSubstations - 1;
-  // A command carries one record of each terminal outside its target's substation.
-  location["breakers"].for_each_element(zone.breakers, [&](const ZoneTerminal& breaker, const TomlLocation& element) {
-    const std::size_t remote_count =
-        zone.terminals.size() - std::ranges::count(zone.terminals, breaker.substation, &ZoneTerminal::substation);
-    element["substation"].check_condition(remote_count <= max_remote_count,
-                                          "{} terminals of the zone are in other substations; expected at most {}",
-                                          remote_count, max_remote_count);
-    const Duration trip_delay =
-        std::max(zone.settings.trip_delay, zone.alternate_settings.value_or(zone.settings).trip_delay);
-    element["substation"].check_condition(
-        remote_count < kMaxRemoteTerminals || trip_delay <= kMaxTripDelayOfLargeZone,
-        "{} terminals of zone \"{}\" are in other substations, so its trip_delay_ms must be at most {}", remote_count,
-        zone.name, to_milliseconds(kMaxTripDelayOfLargeZone));
-  });
-  location["ownership_id"].check_condition(zone.ownership_id != 0U, "must be positive");
-  if (zone.former_areas) {
-    location["former_areas"].for_each_element(
-        *zone.former_areas, [](const FormerArea& former, const TomlLocation& element) {
-          element["until_revision"].check_condition(former.until_revision > 0, "must be positive");
-        });
-  }
-  validate_zone_settings(zone.settings, location["settings"]);
-  if (zone.alternate_settings) {
-    validate_zone_settings(*zone.alternate_settings, location["alternate_settings"]);
-  }
 }
 
 void validate_address(const std::string& address, const TomlLocation& location) {
@@ -252,75 +115,6 @@ void validate_runtime(const RuntimeConfig& runtime, const NodeSet& required_peer
   for (const NodeId node : required_peers) {
     location["peers"].check_condition(peers.contains(node), "the address of node {} is missing", to_underlying(node));
   }
-}
-
-void validate_terminal(const TerminalConfig& terminal, NodeId substation, const TomlLocation& location) {
-  const auto& remotes = terminal.remote_substations;
-  const bool is_ascending = std::adjacent_find(remotes.begin(), remotes.end(), std::greater_equal()) == remotes.end();
-  location["remote_substations"].check_condition(is_ascending && remotes.size() < kMaxZoneSubstations &&
-                                                     std::count(remotes.begin(), remotes.end(), substation) == 0,
-                                                 "expected at most {} other substations in ascending order",
-                                                 kMaxZoneSubstations - 1);
-  location["ratio"].check_condition(terminal.ratio > 0, "must be positive");
-  location["ct_rating_a"].check_condition(terminal.ct_rating_a.value_or(1) > 0, "must be positive");
-  location["ct_noise_a"].check_condition(terminal.ct_noise_a.value_or(0) >= 0, "must not be negative");
-  location["unknown_charging_pu"].check_condition(terminal.unknown_charging_pu.value_or(0) >= 0,
-                                                  "must not be negative");
-  location["reactor_pu"].check_condition(terminal.reactor_pu.value_or(0) >= 0, "must not be negative");
-  const int clock_number = terminal.clock_number.value_or(0);
-  location["clock_number"].check_condition(clock_number >= 0 && clock_number < 12, "must be from 0 to 11");
-  location["disconnectors"].check_condition(
-      !terminal.disconnectors || terminal.disconnectors->size() <= kMaxTerminalDisconnectors,
-      "expected at most {} elements", kMaxTerminalDisconnectors);
-  if (terminal.impedance) {
-    location["impedance"]["share"].check_condition(terminal.impedance->share > 0 && terminal.impedance->share < 1,
-                                                   "must be between 0 and 1");
-  }
-}
-
-/// Returns the substation's terminals.
-std::set<TerminalId> validate_station_layout(const SubstationConfig& config, const TomlLocation& location) {
-  const auto buses = location["buses"].collect_unique_ids(config.buses);
-  location["buses"].for_each_element(config.buses, [&](const BusConfig& bus, const TomlLocation& element) {
-    const auto main_busbar = std::ranges::find(config.buses, bus.main_busbar, &BusConfig::id);
-    element["main_busbar"].check_condition(
-        !bus.main_busbar ||
-            (bus.is_junction == true && main_busbar != config.buses.end() && main_busbar->is_junction != true),
-        "expected is_junction = true, and the id of a bus without that");
-    element["base_kv"].check_condition(bus.base_kv > 0, "must be positive");
-  });
-  location["terminals"].for_each_element(
-      config.terminals, [&](const TerminalConfig& terminal, const TomlLocation& element) {
-        element["bus"].check_condition(buses.contains(terminal.bus), "no element of substation.buses has this id");
-        validate_terminal(terminal, config.id, element);
-        if (terminal.opposite_of) {
-          const std::size_t index = find_terminal_index(config, *terminal.opposite_of);
-          element["opposite_of"].check_condition(
-              index < config.terminals.size() && !config.terminals[index].opposite_of &&
-                  std::ranges::count(config.terminals, terminal.opposite_of, &TerminalConfig::opposite_of) == 1,
-              "expected a terminal of this substation that has no opposite_of, and that no other terminal names");
-        }
-      });
-  return location["terminals"].collect_unique_ids(config.terminals);
-}
-
-void validate_local_members(const ZoneConfig& zone, const SubstationConfig& config, const TomlLocation& location) {
-  location["breakers"].for_each_element(zone.breakers, [&](const ZoneTerminal& breaker, const TomlLocation& element) {
-    const std::size_t index = find_terminal_index(config, breaker.terminal);
-    element["terminal"].check_condition(index == config.terminals.size() || !config.terminals[index].opposite_of,
-                                        "this terminal has opposite_of, whose value is the id of its breaker");
-  });
-  location["terminals"].for_each_element(zone.terminals, [&](const ZoneTerminal& member, const TomlLocation& element) {
-    const std::size_t index = find_terminal_index(config, member.terminal);
-    if (index == config.terminals.size() || zone.kind == ZoneKind::breaker_failure || zone.ends) {
-      return;
-    }
-    const TerminalConfig& terminal = config.terminals[index];
-    const bool is_at_junction = std::ranges::find(config.buses, terminal.bus, &BusConfig::id)->is_junction == true;
-    element["terminal"].check_condition(!is_at_junction, "its bus is a junction, so only a zone with ends may have it");
-    element["terminal"].check_condition(zone.kind == ZoneKind::bus || !terminal.has_line_disconnector(),
-                                        "it has disconnectors, so its zone needs ends");
-  });
 }
 
 /// Calls `validate(document)` on the TOML form of `settings`, and puts `origin` in place of the line in an error.
