@@ -1,18 +1,14 @@
 #include "operations/history/name_or_id.hpp"
 
 #include <fmt/core.h>
-#include <charconv>
 
 #include "common/core/errors.hpp"
+#include "common/core/number_text.hpp"
 
 namespace wabp {
 namespace {
 
-std::optional<std::uint32_t> parse_element_id(std::string_view text) {
-  std::uint32_t id = 0;
-  const auto [end, error] = std::from_chars(text.begin(), text.end(), id);
-  return error == std::errc{} && end == text.end() ? std::optional(id) : std::nullopt;
-}
+std::optional<std::uint32_t> parse_element_id(std::string_view text) { return parse_exact_number<std::uint32_t>(text); }
 
 bool is_numbered_branch(const ZoneConfig& zone) { return is_branch_kind(zone.kind) && parse_element_id(zone.name); }
 

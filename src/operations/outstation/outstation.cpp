@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "platform/runtime/clock.hpp"
+#include "platform/runtime/socket_option.hpp"
 
 namespace wabp {
 namespace {
@@ -16,10 +17,6 @@ constexpr std::size_t kMaxReadSize = 1024;
 constexpr int kSocketBufferSize = 32 * 1024;
 constexpr Duration kLogInterval = 60s;
 constexpr int kMaxLinesPerInterval = 30;
-
-void set_socket_option(const FileDescriptor& socket, int level, int option, int value) {
-  check_system_call(::setsockopt(socket.get(), level, option, &value, sizeof value), "setsockopt");
-}
 
 /// Returns the bytes that a non-blocking transfer with `result` has moved.
 std::size_t check_transfer(ssize_t result) {

@@ -4,20 +4,13 @@
 #include <algorithm>
 #include <boost/algorithm/string/replace.hpp>
 #include <boost/algorithm/string/trim_all.hpp>
-#include <charconv>
 #include <cmath>
 
+#include "common/core/number_text.hpp"
 #include "planning/grid/input_file.hpp"
 
 namespace wabp {
 namespace {
-
-std::optional<double> parse_raw_number(std::string_view text) {
-  text.remove_prefix(text.starts_with('+') ? 1 : 0);
-  double value = 0;
-  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), value);
-  return error == std::errc() && end == text.data() + text.size() ? std::optional(value) : std::nullopt;
-}
 
 std::string_view skip_blanks(std::string_view text) {
   return text.substr(std::min(text.size(), text.find_first_not_of(" \t")));
@@ -76,7 +69,7 @@ double PsseRecord::get_number(std::size_t field, std::string_view name, std::opt
   if (text.empty() && default_value) {
     return *default_value;
   }
-  const std::optional<double> value = parse_raw_number(text);
+  const std::optional<double> value = parse_signed_number<double>(text);
   if (!value) {
     throw_error(text.empty() ? fmt::format("{} (field {}) is missing", name, field)
                              : fmt::format("{} = \"{:.40}\" (field {}) is not a number", name, text, field));
@@ -140,7 +133,7 @@ void PsseRecordReader::read_section(std::string_view name, const std::function<v
     const std::string first_field = record.get_text(1);
     has_quit_ = record.fields.size() == 1 && (first_field == "Q" || first_field == "q");
     // A continuation of an impedance correction table may also start with 0.
-    if (has_quit_ || (first_field == "0" && !parse_raw_number(record.get_text(2)))) {
+    if (has_quit_ || (first_field == "0" && !parse_signed_number<double>(record.get_text(2)))) {
       return;
     }
     if (!record.fields.empty()) {

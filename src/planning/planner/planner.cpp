@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <algorithm>
 
+#include "common/core/integer_division.hpp"
 #include "planning/planner/dead_station_zones.hpp"
 #include "planning/planner/master_siting.hpp"
 #include "planning/planner/partition/baseline_partitions.hpp"
@@ -18,8 +19,6 @@ constexpr double kSearchStepsPerSubstation = 2;
 constexpr double kMaxSearchStepCount = 6000;
 constexpr std::uint64_t kMaxAttemptCount = 3;
 constexpr double kAnnealingSweepCount = 600;
-
-std::size_t divide_rounding_up(std::size_t dividend, std::size_t divisor) { return (dividend + divisor - 1) / divisor; }
 
 Partition find_partition(const PartitionProblem& problem, const PlannerOptions& options, std::uint64_t seed) {
   if (options.method == PartitionMethod::hubs) {

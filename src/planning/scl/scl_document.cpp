@@ -6,8 +6,8 @@
 #include <algorithm>
 #include <boost/algorithm/string/trim.hpp>
 #include <boost/locale/encoding_utf.hpp>
-#include <charconv>
 
+#include "common/core/number_text.hpp"
 #include "planning/grid/decimal_number.hpp"
 #include "planning/grid/input_file.hpp"
 
@@ -108,13 +108,12 @@ std::uint32_t SclDocument::get_unsigned_attribute(pugi::xml_node element, const 
 
 std::uint32_t SclDocument::parse_unsigned(pugi::xml_node element, const std::string& text, int base,
                                           std::uint32_t maximum) const {
-  std::uint32_t value = 0;
-  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), value, base);
-  if (error != std::errc() || *end != '\0' || value > maximum) {
+  const auto value = parse_exact_number<std::uint32_t>(text, base);
+  if (!value || *value > maximum) {
     throw_error(element, base == 16 ? fmt::format(R"(has "{}"; expected hexadecimal 0 to {:X})", text, maximum)
                                     : fmt::format(R"(has "{}"; expected an integer from 0 to {})", text, maximum));
   }
-  return value;
+  return *value;
 }
 
 std::optional<double> SclDocument::parse_number(pugi::xml_node element, const std::string& text) const {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/core/integer_division.hpp"
+
 namespace wabp {
 namespace {
 
@@ -27,8 +29,6 @@ struct CoreDemand {
 CoreDemand make_demand(std::optional<std::size_t> requested_count, std::size_t min_count, std::size_t preferred_count) {
   return {requested_count.value_or(min_count), requested_count.value_or(preferred_count)};
 }
-
-std::size_t divide_rounding_up(std::size_t dividend, std::size_t divisor) { return (dividend + divisor - 1) / divisor; }
 
 /// Gives one core to each of `demands` in turn.
 void distribute_spare_cores(std::size_t spare_count, std::initializer_list<CoreDemand*> demands) {

@@ -4,6 +4,7 @@
 #include <sys/socket.h>
 
 #include "platform/runtime/clock.hpp"
+#include "platform/runtime/socket_option.hpp"
 
 namespace wabp {
 namespace {
@@ -16,19 +17,15 @@ constexpr int kPeerTimeoutMs = 2000;
 constexpr int kKeepaliveIdleSeconds = 1;
 constexpr int kKeepaliveIntervalSeconds = 1;
 
-void set_option(const FileDescriptor& socket, int level, int option, int value) {
-  check_system_call(::setsockopt(socket.get(), level, option, &value, sizeof value), "setsockopt");
-}
-
 /// A socket that a listener accepts inherits these options.
 FileDescriptor create_tcp_socket() {
   FileDescriptor socket(check_system_call(::socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "socket"));
-  set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
-  set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
-  set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
-  set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds);
-  set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalSeconds);
-  set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, kPeerTimeoutMs);
+  set_socket_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
+  set_socket_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
+  set_socket_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
+  set_socket_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds);
+  set_socket_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalSeconds);
+  set_socket_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, kPeerTimeoutMs);
   return socket;
 }
 

@@ -7,6 +7,7 @@
 #include "common/core/errors.hpp"
 #include "planning/grid/grid_import.hpp"
 #include "planning/grid/input_file.hpp"
+#include "support/input_error_matcher.hpp"
 
 namespace wabp {
 
@@ -28,11 +29,6 @@ inline GridInput import_files(const Files& files) {
     tables.paths.push_back(path);
   }
   return import_tables(tables);
-}
-
-/// Matches a function that throws an InputError whose message contains `text`.
-inline auto throws_input_error(const std::string& text) {
-  return testing::ThrowsMessage<InputError>(testing::HasSubstr(text));
 }
 
 /// Throws std::out_of_range if no element has `name`.

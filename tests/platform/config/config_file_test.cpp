@@ -6,16 +6,13 @@
 #include "common/core/errors.hpp"
 #include "platform/config/toml_reader.hpp"
 #include "platform/config/toml_writer.hpp"
+#include "support/input_error_matcher.hpp"
 #include "support/temporary_directory.hpp"
 
 namespace wabp {
 namespace {
 
 namespace fs = std::filesystem;
-
-auto throws_input_error(const std::string& text) {
-  return testing::ThrowsMessage<InputError>(testing::HasSubstr(text));
-}
 
 class ConfigFile : public testing::Test {
  protected:

@@ -5,6 +5,8 @@
 #include <limits>
 #include <numeric>
 
+#include "common/core/integer_division.hpp"
+
 namespace wabp {
 namespace {
 
@@ -13,7 +15,7 @@ class CoverageMasks {
  public:
   CoverageMasks(const PartitionProblem& problem, const PairQuery& query)
       : corridors_(query.corridors),
-        word_count_((corridors_.size() + kWordBits - 1) / kWordBits),
+        word_count_(divide_rounding_up(corridors_.size(), kWordBits)),
         words_(query.hosts.size() * word_count_),
         weights_(query.hosts.size()) {
     std::vector<DelayUs> delays_us(query.hosts.size());

@@ -1,8 +1,8 @@
 #include "platform/adapters/comtrade/field_reader.hpp"
 
 #include <fmt/core.h>
-#include <charconv>
 
+#include "common/core/number_text.hpp"
 #include "planning/grid/input_file.hpp"
 
 namespace wabp {
@@ -13,13 +13,6 @@ using namespace std::string_view_literals;
 std::string_view trim_characters(std::string_view text, std::string_view characters) {
   text.remove_prefix(std::min(text.find_first_not_of(characters), text.size()));
   return text.substr(0, text.find_last_not_of(characters) + 1);
-}
-
-template <class Number>
-bool parse_number(std::string_view text, Number& value) {
-  text.remove_prefix(text.starts_with('+') ? 1 : 0);
-  const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
-  return error == std::errc{} && end == text.end();
 }
 
 }  // namespace
@@ -70,9 +63,9 @@ void FieldReader::require_line(std::string_view description, std::size_t field_c
 }
 
 double FieldReader::get_number(std::size_t index, std::string_view name, double minimum, double maximum) const {
-  double value = 0;
-  if (parse_number(get_text(index), value) && value >= minimum && value <= maximum) {
-    return value;
+  const auto value = parse_signed_number<double>(get_text(index));
+  if (value && *value >= minimum && *value <= maximum) {
+    return *value;
   }
   throw_error(index, name, fmt::format("a number from {} to {}", minimum, maximum));
 }
@@ -82,11 +75,11 @@ std::size_t FieldReader::get_count(std::size_t index, std::string_view name, std
   if (!text.empty() && std::toupper(static_cast<unsigned char>(text.back())) == suffix) {
     text = trim_characters(text.substr(0, text.size() - 1), " ");
   }
-  std::size_t count = 0;
-  if (!parse_number(text, count) || count > maximum) {
+  const auto count = parse_signed_number<std::size_t>(text);
+  if (!count || *count > maximum) {
     throw_error(index, name, fmt::format("an integer from 0 to {}", maximum));
   }
-  return count;
+  return *count;
 }
 
 void FieldReader::throw_error(std::size_t index, std::string_view name, std::string_view expected) const {
