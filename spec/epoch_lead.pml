@@ -3,7 +3,7 @@
  *
  * Time advances in rounds. Each clock steps back by STEP in a round of its own choice, and is then distrusted for one
  * round. In the first FAILURE_ROUNDS rounds, up to FAILURE_BUDGET nodes restart, one substation may be cut off, and any
- * trusted master may start an epoch, which any of the substations adopt. grants.pml shows that the tenures are
+ * trusted master may start an epoch, which any of the substations adopt. grants.pml shows that the terms are
  * disjoint. Then the network heals. With FAULTY_REPORTS no clock steps, and one substation reports any epoch.
  *
  * LOG_MODES is the set of ways in which a restarted node may read its highest epoch: at once (1), only after the last
@@ -44,15 +44,15 @@ bool has_stepped[5], is_settling[5], is_trusted[5];
 byte lead[5], highest_epoch[5], current_epoch[5];
 /* The epoch in a log that the node has yet to read. */
 byte unread_epoch[5];
-/* The number of the latest tenure that a substation has adopted since its start. */
-byte adopted_tenure[5];
+/* The number of the latest leader term that a substation has adopted since its start. */
+byte adopted_term[5];
 byte now = 1, failure_budget = FAILURE_BUDGET;
 bool is_cut;
-byte holder = NONE, held_epoch, tenure, latest_epoch;
+byte holder = NONE, held_epoch, term, latest_epoch;
 /* Some node that knew `latest_epoch` has restarted without reading it from its log. */
 bool has_lost_knowledge;
 /* The one command that is under way. */
-byte command_epoch, command_tenure, command_time;
+byte command_epoch, command_term, command_time;
 bool has_epoch_fallen, has_stale_execution, is_blind, is_lead_inflated;
 byte m, n;
 hidden byte required[5], target, source;
@@ -128,7 +128,7 @@ inline update_trust() {
 inline start_epoch() {
   holder = m;
   held_epoch = EPOCH_TIME(m);
-  tenure++;
+  term++;
   target = MEDIAN((AGREES(m, 2) -> highest_epoch[2] : 0), (AGREES(m, 3) -> highest_epoch[3] : 0),
                   (AGREES(m, 4) -> highest_epoch[4] : 0));
   has_epoch_fallen = has_epoch_fallen || held_epoch <= MAX(target, MAX(highest_epoch[0], highest_epoch[1])) ||
@@ -143,7 +143,7 @@ inline start_epoch() {
 inline adopt_epoch() {
   current_epoch[n] = held_epoch;
   highest_epoch[n] = MAX(highest_epoch[n], held_epoch);
-  adopted_tenure[n] = tenure
+  adopted_term[n] = term
 }
 
 /* The command passes its deadline and has its evidence only while the receiver's clock shows the time of its issue. */
@@ -151,13 +151,13 @@ inline deliver_command() {
   for (n : 2 .. 4) {
     has_stale_execution = has_stale_execution ||
         (is_trusted[n] && command_time == CLOCK(n) && command_epoch >= current_epoch[n] &&
-         command_tenure < adopted_tenure[n])
+         command_term < adopted_term[n])
   }
   n = 0;
 #ifndef SKIP_DATAGRAM_LIFETIME
   /* No datagram is under way for the size of the step. */
   if
-  :: now >= STEP -> command_time = 0; command_epoch = 0; command_tenure = 0
+  :: now >= STEP -> command_time = 0; command_epoch = 0; command_term = 0
   :: else
   fi;
 #endif
@@ -194,7 +194,7 @@ inline disturb_node() {
         highest_epoch[n] = 0
      fi;
      is_settling[n] = true;
-     lead[n] = 0; current_epoch[n] = 0; adopted_tenure[n] = 0
+     lead[n] = 0; current_epoch[n] = 0; adopted_term[n] = 0
   fi;
   if
   :: now > FAILURE_ROUNDS + 1 -> highest_epoch[n] = MAX(highest_epoch[n], unread_epoch[n]); unread_epoch[n] = 0
@@ -216,8 +216,8 @@ init {
        skip;
        d_step { update_trust() }
        if
-       :: is_trusted[0] && (holder == NONE || (MAY_FAIL && tenure < 2)) -> d_step { m = 0; start_epoch() }
-       :: is_trusted[1] && now > 1 && (holder == NONE || (MAY_FAIL && tenure < 2)) -> d_step { m = 1; start_epoch() }
+       :: is_trusted[0] && (holder == NONE || (MAY_FAIL && term < 2)) -> d_step { m = 0; start_epoch() }
+       :: is_trusted[1] && now > 1 && (holder == NONE || (MAY_FAIL && term < 2)) -> d_step { m = 1; start_epoch() }
        :: holder != NONE || (!is_trusted[0] && !is_trusted[1])
        fi;
        for (n : 2 .. 4) {
@@ -231,8 +231,8 @@ init {
          deliver_command();
          is_blind = now == LAST_ROUND && !(CAN_ADOPT(2) && CAN_ADOPT(3) && CAN_ADOPT(4));
          if
-         :: holder != NONE && tenure == 1 && now == 1 ->
-            command_epoch = held_epoch; command_tenure = tenure; command_time = CLOCK(holder)
+         :: holder != NONE && term == 1 && now == 1 ->
+            command_epoch = held_epoch; command_term = term; command_time = CLOCK(holder)
          :: else
          fi;
          for (n : 0 .. 4) { is_settling[n] = false }

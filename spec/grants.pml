@@ -185,7 +185,7 @@ inline run_witness() {
   m = 0
 }
 
-/* Tenure::count_grants and MasterAuthority::update_epoch. The timeout is kContestedEpochTimeout. */
+/* LeaderTerm::count_grants and MasterAuthority::update_epoch. The timeout is kContestedEpochTimeout. */
 inline update_master(is_timeout_due) {
   if
   :: HAS_MAJORITY(STARTS) -> MASTER.granted_until = MAX(MASTER.granted_until, now + 1)

@@ -14,7 +14,7 @@
  * to the present and saturate in the past, so the search covers any number of ticks, restarts and moves.
  *
  * Each of these macros breaks one rule and must make the assertion fail:
- *   SKIP_REVOCATION_LIMIT  a former holder's commitment is revocable however long ago its last datagram arrived
+ *   SKIP_REVOCATION_LIMIT  a former holder's watchdog lease is revocable however long ago its last datagram arrived
  *   SKIP_GRANT_LIMIT       a process answers a request however long ago it arrived
  *   SKIP_SILENCE_QUARANTINE  the quarantine starts only with the process, and not when datagrams resume
  *   SPLIT_ADDRESSES        the second address stays with the first process

@@ -6,7 +6,7 @@
 #include "planning/planner/scenario_plan.hpp"
 #include "protection/decision/decision_engine.hpp"
 #include "protection/measurement/station_monitor.hpp"
-#include "support/sole_master_horizon.hpp"
+#include "support/sole_master_bounds.hpp"
 #include "testbed/power/virtual_equipment.hpp"
 
 namespace wabp {
@@ -69,7 +69,7 @@ void measure_decision_engine(benchmark::State& state) {
   AreaSnapshot area(state.range(0));
   const MasterConfig config = make_master_config(area.plan, area.plan.areas[0].masters[0]);
   DiscardingListener listener;
-  DecisionEngine engine(config, area.tick, listener, kSoleMasterHorizon);
+  DecisionEngine engine(config, area.tick, listener, kSoleMasterBounds);
   while (state.KeepRunning()) {
     area.tick += 1ms;
     for (std::size_t index = 0; index < area.frames.size(); ++index) {

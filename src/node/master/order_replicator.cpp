@@ -165,11 +165,11 @@ bool OrderReplicator::has_copy(const OrderLink& link, const OperatorOrder& order
   // Two write quorums share a substation, which stored either a block or a `release` first. So the master that confirms
   // the other one knows both.
   const OrderSyncState& state = link.get_state();
-  const bool knows_rival_orders =
+  const bool has_merged_conflicting_orders =
       link.has_merged_state() ||
       (!sets_ownership(order.action) && state.ownership_digest == replica_.table.get_ownership_digest());
   return includes_version(state.receiver, state.receiver.stored_version, version) &&
-         (state.has_read_log || state.has_recovered) && knows_rival_orders;
+         (state.has_read_log || state.has_recovered) && has_merged_conflicting_orders;
 }
 
 void OrderReplicator::update_confirmation(TrackedOrder& tracked) {

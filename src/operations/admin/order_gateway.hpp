@@ -54,7 +54,7 @@ class OrderGateway final : public Pollable {
   };
 
   /// Returns whether the rejection of `submission` is on disk. It waits for that only if the signature is valid, so
-  /// that no stranger can delay an operator's order.
+  /// that no unauthenticated client can delay an operator's order.
   bool wait_until_synced(const Submission& submission) const;
   std::vector<Submission> submit_and_wait(const std::vector<Submission>& requests);
 

@@ -337,8 +337,8 @@ void WindowTracker::on_gap(Tick previous_tick, Tick tick, const TerminalRecord& 
     candidate_.reset();
   }
   const ZoneRecords records = summary.get_records();
-  const std::optional<RefusalReason> obstacle = find_refusal_reason(window, tick, records, received_at);
-  if (!obstacle) {
+  const std::optional<RefusalReason> refusal_reason = find_refusal_reason(window, tick, records, received_at);
+  if (!refusal_reason) {
     // The candidate of an earlier disturbance may overlap this fault, so it must not become final before the trip.
     if (candidate_) {
       candidate_->opened_at = std::max(candidate_->opened_at, received_at + timing_.command_deadline);
@@ -348,8 +348,10 @@ void WindowTracker::on_gap(Tick previous_tick, Tick tick, const TerminalRecord& 
   }
   if (!candidate_) {
     const Tick start = is_window_open ? window.start : tick;
-    candidate_ = Candidate{
-        {{zone_.id, window.stage, start}, *obstacle, find_deficient_substations(records)}, tick, tick, received_at};
+    candidate_ = Candidate{{{zone_.id, window.stage, start}, *refusal_reason, find_deficient_substations(records)},
+                           tick,
+                           tick,
+                           received_at};
   }
   candidate_->last_tick = std::max(candidate_->last_tick, tick);
   candidate_->undecided_trip_tick = tick;

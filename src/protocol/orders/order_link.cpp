@@ -16,7 +16,7 @@ bool OrderLink::on_message(const OrderSync& message) {
       remote_.has_read_quorum = false;
     }
     if (remote_.has_read_quorum && !had_read_quorum && progress_.rejected_version != 0) {
-      // The read quorum has corroborated the confirmed orders, so the table is pulled again.
+      // The read quorum has reported the confirmed orders, so the table is pulled again.
       progress_ = {};
       early_pages_.clear();
     }
@@ -38,8 +38,8 @@ void OrderLink::merge_page(const OrderSync& message) {
   for (const auto& [version, signed_order, is_replicated] : page.orders) {
     const bool is_holder = is_replicated || replica_->role == OrderRole::master;
     if (replica_->merge_order(signed_order, is_holder ? std::optional(holder_index_) : std::nullopt)) {
-      if (const auto own_version = can_corroborate() ? table.find_version(signed_order) : std::nullopt) {
-        table.corroborate_orders(*own_version - 1, *own_version);
+      if (const auto own_version = is_link_to_substation() ? table.find_version(signed_order) : std::nullopt) {
+        table.mark_replicated(*own_version - 1, *own_version);
       }
     } else if ((remote_.has_read_quorum && !message.state.has_read_quorum) ||
                (is_holder && replica_->is_queried(signed_order))) {
@@ -67,10 +67,10 @@ void OrderLink::update_progress() {
     progress_.merged_version = remote_.version;
     progress_.rejected_version = 0;
   }
-  if (can_corroborate() && remote_.digest == replica_->table.get_digest()) {
-    replica_->table.corroborate_orders(0, replica_->table.get_version());
-  } else if (can_corroborate()) {
-    replica_->table.corroborate_orders(remote_.receiver.rejected_version, remote_.receiver.merged_version);
+  if (is_link_to_substation() && remote_.digest == replica_->table.get_digest()) {
+    replica_->table.mark_replicated(0, replica_->table.get_version());
+  } else if (is_link_to_substation()) {
+    replica_->table.mark_replicated(remote_.receiver.rejected_version, remote_.receiver.merged_version);
   }
   if (replica_->table.is_durable()) {
     progress_.stored_version = progress_.merged_version;

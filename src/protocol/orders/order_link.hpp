@@ -56,8 +56,7 @@ class OrderLink {
     Timestamp sent_at;
   };
 
-  /// True for a master's link to a substation.
-  bool can_corroborate() const {
+  bool is_link_to_substation() const {
     return replica_->role == OrderRole::master && holder_index_ != OrderReplica::kMastersHolderIndex;
   }
   void merge_page(const OrderSync& message);

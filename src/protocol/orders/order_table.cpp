@@ -217,7 +217,7 @@ std::vector<std::uint32_t>::const_iterator OrderTable::find_next_change(std::uin
                                   [&](std::uint32_t index) { return settings_[index].latest.version; });
 }
 
-void OrderTable::corroborate_orders(std::uint32_t previous_version, std::uint32_t last_version) {
+void OrderTable::mark_replicated(std::uint32_t previous_version, std::uint32_t last_version) {
   if (last_version <= replicated_version_) {
     return;
   }

@@ -64,7 +64,7 @@ class OrderTable {
   /// Appends again the orders that the log has dropped.
   void on_timer(Timestamp now);
   /// Sets VersionedOrder::is_replicated for the versions after `previous_version`, up to `last_version`.
-  void corroborate_orders(std::uint32_t previous_version, std::uint32_t last_version);
+  void mark_replicated(std::uint32_t previous_version, std::uint32_t last_version);
 
   /// Returns whether the order is a setting, and later than the table's order on that setting.
   bool is_newer(const SignedOrder& signed_order) const;
@@ -157,7 +157,7 @@ class OrderTable {
   boost::container::flat_map<ZoneId, ZoneInhibition> zone_inhibitions_;
   bool is_shadow_mode_;
   std::uint32_t version_ = 0;
-  /// Every order up to this version is corroborated.
+  /// Every order up to this version is replicated.
   std::uint32_t replicated_version_ = 0;
   std::uint64_t digest_ = 0;
   std::uint64_t ownership_digest_ = 0;

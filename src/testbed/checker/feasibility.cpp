@@ -142,15 +142,15 @@ std::string FeasibilityChecker::find_miss_cause(const Demand& demand) const {
       }
     }
   }
-  const std::string primary_obstacle = find_master_obstacle(area.masters[0], demand, span);
-  const std::string standby_obstacle = find_master_obstacle(area.masters[1], demand, span);
-  if (!primary_obstacle.empty() && !standby_obstacle.empty()) {
-    causes.push_back(primary_obstacle + ", and " + standby_obstacle);
+  const std::string primary_cause = find_master_infeasibility(area.masters[0], demand, span);
+  const std::string standby_cause = find_master_infeasibility(area.masters[1], demand, span);
+  if (!primary_cause.empty() && !standby_cause.empty()) {
+    causes.push_back(primary_cause + ", and " + standby_cause);
   }
   if (std::ranges::none_of(area.masters, [&](NodeId master) { return receives_all_frames(master, zone, span); })) {
     causes.emplace_back("each master was cut from a required substation");
   }
-  causes.push_back(find_command_obstacle(demand));
+  causes.push_back(find_command_path_failure(demand));
   std::erase(causes, "");
   // A second CT core can make up for a failed instrument, so that failure must not hide another cause.
   return causes.empty() ? instrument_failure
@@ -266,7 +266,7 @@ bool FeasibilityChecker::is_peer_grant_expected(const AreaConfig& area, TimeSpan
   });
 }
 
-std::string FeasibilityChecker::find_master_obstacle(NodeId master, const Demand& demand, TimeSpan span) const {
+std::string FeasibilityChecker::find_master_infeasibility(NodeId master, const Demand& demand, TimeSpan span) const {
   const ZoneConfig& zone = analysis_.get_zone(demand.zone);
   const AreaConfig& area = analysis_.get_area(zone.area);
   const NodeId peer = get_peer_master(area, master);
@@ -351,7 +351,7 @@ bool FeasibilityChecker::receives_all_frames(NodeId master, const ZoneConfig& zo
   });
 }
 
-std::string FeasibilityChecker::find_command_obstacle(const Demand& demand) const {
+std::string FeasibilityChecker::find_command_path_failure(const Demand& demand) const {
   const AreaConfig& area = analysis_.get_area(demand.zone);
   for (const IndexedWindow* window : demand.windows) {
     for (const CommandTraffic* command : window->second.commands) {

@@ -44,7 +44,7 @@ class FeasibilityChecker {
   std::string find_failure_in_spans(NodeId node, const AreaConfig& area, TimeSpan span, TimeSpan recovery_span) const;
   /// Every CT of a bus section supervises the others. A line or transformer needs no VT.
   std::string find_instrument_failure(const ZoneConfig& zone, NodeId substation, TimeSpan span) const;
-  std::string find_master_obstacle(NodeId master, const Demand& demand, TimeSpan span) const;
+  std::string find_master_infeasibility(NodeId master, const Demand& demand, TimeSpan span) const;
   /// Returns whether both masters ran and were connected, and neither had heard a majority of the witnesses for long
   /// enough that one held a peer grant throughout `span`.
   bool is_peer_grant_expected(const AreaConfig& area, TimeSpan span) const;
@@ -57,7 +57,7 @@ class FeasibilityChecker {
   Duration compute_handover_limit(NodeId holder, const AreaConfig& area, Timestamp time) const;
   /// Returns whether the frames of every required substation of `zone` reach `master` without its peer.
   bool receives_all_frames(NodeId master, const ZoneConfig& zone, TimeSpan span) const;
-  std::string find_command_obstacle(const Demand& demand) const;
+  std::string find_command_path_failure(const Demand& demand) const;
   /// Returns the least delay of a usable path, direct or through `relay`; Duration::max() if there is none.
   Duration compute_route_delay(NodeId source, NodeId relay, NodeId destination, const AreaConfig& area,
                                TimeSpan span) const;

@@ -203,7 +203,7 @@ TEST_F(RemovedOperatorTest, ShadowOffSurvivesEmptyDisks) {
   EXPECT_EQ(count_trips_after_fault(), 2);
 }
 
-TEST_F(RemovedOperatorTest, SubstationPullsAgainWhatItsRestartedMasterHadNotYetCorroborated) {
+TEST_F(RemovedOperatorTest, SubstationPullsAgainWhatItsRestartedMasterHadNotYetMarkedReplicated) {
   apply_order(OrderAction::block);
   remove_operator(substation);
   kill_node(standby);

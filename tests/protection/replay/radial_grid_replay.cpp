@@ -13,7 +13,7 @@
 #include "protection/decision/decision_engine.hpp"
 #include "protection/measurement/station_monitor.hpp"
 #include "protection/rule/faulted_phases.hpp"
-#include "support/sole_master_horizon.hpp"
+#include "support/sole_master_bounds.hpp"
 #include "testbed/replay/command_replay.hpp"
 
 namespace wabp {
@@ -202,7 +202,7 @@ class RadialGridReplay final : public DecisionListener {
 
   RadialGridOutcome run_ticks() {
     const RadialWaveforms waveforms(grid_);
-    DecisionEngine engine(master_, kReplayStart, *this, kSoleMasterHorizon);
+    DecisionEngine engine(master_, kReplayStart, *this, kSoleMasterBounds);
     // By arrival time.
     std::multimap<int, std::tuple<NodeId, Tick, std::vector<TaggedRecord>>> frames;
     Tick tick;

@@ -7,7 +7,7 @@
 #include "protection/decision/decision_engine.hpp"
 #include "protection/measurement/station_monitor.hpp"
 #include "protection/rule/faulted_phases.hpp"
-#include "support/sole_master_horizon.hpp"
+#include "support/sole_master_bounds.hpp"
 #include "testbed/replay/command_replay.hpp"
 
 namespace wabp {
@@ -59,7 +59,7 @@ class RecordReplay final : public DecisionListener {
   }
 
   ReplayOutcome collect_outcome() {
-    DecisionEngine engine(master_, kFirstTick, *this, kSoleMasterHorizon);
+    DecisionEngine engine(master_, kFirstTick, *this, kSoleMasterBounds);
     for (now_ = kFirstTick; now_ < end_time_ + 200ms; now_ += 1ms) {
       for (std::size_t index = 0; index < sources_.size(); ++index) {
         std::vector<TaggedRecord> records;

@@ -5,7 +5,7 @@
 #include "protection/rule/refusal_format.hpp"
 #include "protection/rule/window_tracker.hpp"
 #include "support/ct_cores_test.hpp"
-#include "support/sole_master_horizon.hpp"
+#include "support/sole_master_bounds.hpp"
 
 namespace wabp {
 namespace {
@@ -42,7 +42,7 @@ class FaultRuleTest : public testing::Test {
   std::vector<std::string> collect_refusals(const Window& window) {
     const ZoneConfig& zone = model.get_config().zones[to_underlying(window.zone)];
     const TimingSettings timing;
-    WindowTracker tracker(zone, timing, Timestamp{}, kSoleMasterHorizon);
+    WindowTracker tracker(zone, timing, Timestamp{}, kSoleMasterBounds);
     std::vector<Refusal> refusals;
     for (const LineRecords& records : std::exchange(history, {})) {
       for (const ZoneConfig& any_zone : model.get_config().zones) {

@@ -4,7 +4,7 @@
 
 #include "protection/rule/line_model.hpp"
 #include "protection/rule/window_tracker.hpp"
-#include "support/sole_master_horizon.hpp"
+#include "support/sole_master_bounds.hpp"
 
 namespace wabp {
 namespace {
@@ -71,7 +71,7 @@ RC_GTEST_PROP(RuleProperty, OneFaultGivesOneDecisionAndOneWindowWhileItsCurrentF
   const int inception = draw_integer(60, 100);
   const int evolution = inception + draw_integer(1, 300);
   const TimingSettings timing;
-  WindowTracker tracker(model.get_config().zones[0], timing, Timestamp{}, kSoleMasterHorizon);
+  WindowTracker tracker(model.get_config().zones[0], timing, Timestamp{}, kSoleMasterBounds);
   std::set<Window> windows;
   std::size_t decision_count = 0;
   bool was_interrupted = false;

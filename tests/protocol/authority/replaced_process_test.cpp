@@ -36,7 +36,7 @@ TEST_F(ReplacedProcess, StoppingTheFrozenProcessGrantsNoPresentInstant) {
   EXPECT_EQ(count_handovers(), handover_count);
 }
 
-TEST_F(ReplacedProcess, AProcessThatRegainsTheAddressOutwaitsTheOtherWatchdog) {
+TEST_F(ReplacedProcess, AProcessThatRegainsTheAddressWaitsForTheOtherWatchdogsGrantsToExpire) {
   area.kill_node(kSecondary);
   area.swap_processes(kPrimary);
   area.stop_frozen_process(kPrimary);

@@ -51,7 +51,8 @@ void check_numbered_elements(std::string_view noun, const std::vector<Element>& 
   }
 }
 
-/// Rows out of service are not numbered, so a circuit that returns without its namesake may take that one's ids.
+/// Rows out of service are not numbered, so a circuit that returns without the other one of its name may take that
+/// one's ids.
 void check_returning_circuits(const Plan& previous, const Plan& plan) {
   const auto old_zones = index_permanent_zones(previous);
   const std::vector<BranchIdentity>& identities = previous.registry.branches;

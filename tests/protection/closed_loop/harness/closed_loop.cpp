@@ -12,7 +12,7 @@
 #include "protection/decision/decision_engine.hpp"
 #include "protection/measurement/station_monitor.hpp"
 #include "protection/rule/faulted_phases.hpp"
-#include "support/sole_master_horizon.hpp"
+#include "support/sole_master_bounds.hpp"
 #include "testbed/power/virtual_equipment.hpp"
 #include "testbed/replay/command_replay.hpp"
 
@@ -68,7 +68,7 @@ class ClosedLoop final : public DecisionListener {
     for (const PlanNode& node : plan.nodes) {
       if (node.is_master) {
         engines_.emplace_back(master_configs_.emplace_back(make_master_config(plan, node.id)), now_, *this,
-                              kSoleMasterHorizon);
+                              kSoleMasterBounds);
       } else {
         add_station(make_substation_config(plan, node.id));
       }

@@ -9,7 +9,7 @@
 #include "protection/closed_loop/harness/closed_loop.hpp"
 #include "protection/measurement/station_monitor.hpp"
 #include "protection/rule/fault_rule.hpp"
-#include "support/sole_master_horizon.hpp"
+#include "support/sole_master_bounds.hpp"
 
 namespace wabp {
 namespace {
@@ -169,7 +169,7 @@ class GridSweep {
           trip = ticks[index].tick;
         }
         if (case_.failures.empty()) {
-          const auto tracker = trackers.try_emplace(zone, get_zone(zone), kTiming, Timestamp{}, kSoleMasterHorizon);
+          const auto tracker = trackers.try_emplace(zone, get_zone(zone), kTiming, Timestamp{}, kSoleMasterBounds);
           collect_refusals(tracker.first->second, get_zone(zone), ticks[index].tick);
         }
       }
