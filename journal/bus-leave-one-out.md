@@ -91,7 +91,7 @@ the bus on a later line fault. A steady verdict is now withdrawn when the mismat
 ## Second round
 
 Each case was traced by printing the onset's and the last cycle's explanations at each tick. "Storm" is the refused bus faults of
-the 680 above, 43 at the start. Every case also trips the rule that preceded this round.
+the 680 above, 43 at the start. Every case also trips the rule that preceded these changes.
 
 | Case | Cause | Change | Storm |
 |---|---|---|---|

@@ -23,7 +23,7 @@ Afterwards 300 other seeds with a change (those from 1561 to 2818) passed: 37,82
 
 ## Two breaker sets for one window
 
-Seed 60 still breached P3 in this way, and the reviewer rejected the checker's exemption for seed 566. The substation that has the zone's
+Seed 60 still breached P3 in this way, and the reviewer (a model) rejected the checker's exemption for seed 566. The substation that has the zone's
 terminals is now the authority: its records of a breaker failure or a bus fault carry a CRC-24 of the zone's breakers, and a master with another
 digest refuses the window. That refusal is final no earlier than the window's close, so it cannot precede the peer's trip.
 

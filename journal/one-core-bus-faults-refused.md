@@ -53,7 +53,7 @@ On 287 bus faults of the transient seeds 31001 and 31002.
 | No proof if the voltage was disturbed before the mismatch | 208 | Rejected: on a weak bus, the voltage of a real fault picks up first |
 | A loss of 10 times the distortion | 224 | `BusRuleTest`'s undistorted saturation after an earlier fault |
 | Also a loss of 1.25 times the reading after an external disturbance | 218 | 0 |
-| Also a margin of 10% on a reversal | 203 | 0. A tester had seen a DC offset take 16% of a current without distortion. A spurious current during an external fault still tripped |
+| Also a margin of 10% on a reversal | 203 | 0. A tester (a model) had seen a DC offset take 16% of a current without distortion. A spurious current during an external fault still tripped |
 | **Also no terminal with a forward direction (chosen)** | 202 | 0 |
 
 The last row but one tripped no healthy bus in 33,854 sweep failures with overlapping faults, remanence, waveforms or mixed cores, and no zone in 10,028

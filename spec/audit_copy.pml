@@ -161,7 +161,7 @@ active proctype run_area() {
        commit_entries(MASTER, (has_dropped_entry -> 0 : MASTER_RAN))
 #endif
      }
-  /* LogReplica::has_merged_witnesses. The merged logs may be those with the fewest copies. */
+  /* AuditRecovery::is_complete. The merged logs may be those with the fewest copies. */
   :: d_step {
        !masters[MASTER].is_original ->
 #ifdef SKIP_WITNESS_MERGE
