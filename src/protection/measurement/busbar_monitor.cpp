@@ -218,8 +218,8 @@ bool BusbarMonitor::References::add_sample(Tick sample_tick, const BayCurrents& 
   return true;
 }
 
-/// A bay's transfer unbalances the busbars while both of its selectors are closed. If the bay has no load, that is the
-/// only sign, so it holds until an input changes.
+/// A bay's transfer unbalances the busbars while both of its selectors are closed. If the bay's load is within the
+/// errors of the sums, that is the only sign, so it holds until an input changes or the currents prove the positions.
 void BusbarMonitor::detect_unreported_switching(Tick tick) {
   const bool is_mismatch = are_cts_linear_ && tick > position_change_tick_ + kFilterSettlingTime &&
                            !(are_busbars_balanced(layout_, read_connections_, currents_) &&
@@ -228,7 +228,8 @@ void BusbarMonitor::detect_unreported_switching(Tick tick) {
   if (mismatch_sample_count_ == kSwitchingSampleCount) {
     unreported_switching_start_ = std::min(unreported_switching_start_, tick);
   }
-  if (unreported_switching_start_ != Tick::max() && !has_unloaded_bay(layout_, currents_, open_bays_)) {
+  if (unreported_switching_start_ != Tick::max() &&
+      are_connections_proven(layout_, read_connections_, currents_, open_bays_)) {
     unreported_switching_start_ = Tick::max();
   }
 }

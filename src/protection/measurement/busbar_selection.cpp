@@ -126,13 +126,13 @@ std::optional<BusbarSelection> select_adjacent_busbars(const BusbarLayout& layou
   });
 }
 
-bool has_unloaded_bay(const BusbarLayout& layout, const BayCurrents& currents, BaySet open_bays) {
-  for (std::size_t bay = 0; bay < layout.bays.size(); ++bay) {
-    if (layout.bays[bay].selectable_busbars.any() && !open_bays[bay] && !has_load(layout, currents, bay)) {
-      return true;
-    }
-  }
-  return false;
+bool are_connections_proven(const BusbarLayout& layout, const BayConnections& connections, const BayCurrents& currents,
+                            BaySet open_bays) {
+  bool is_proven = are_busbars_balanced(layout, connections, currents);
+  visit_alternatives(layout, connections, [&](std::size_t bay, const BayConnections& alternative) {
+    is_proven = is_proven && (open_bays[bay] || !are_busbars_balanced(layout, alternative, currents));
+  });
+  return is_proven;
 }
 
 std::optional<BayConnections> correct_connections(const BusbarLayout& layout, const BayConnections& connections,

@@ -105,8 +105,9 @@ BusbarSelection get_adjacent_busbars(const BusbarLayout& layout, const BayConnec
 bool are_busbars_balanced(const BusbarLayout& layout, const BayConnections& connections, const BayCurrents& currents,
                           const BayCurrents* reference = nullptr);
 
-/// Returns whether a bay with selectors and a closed breaker has too little current to show its busbar.
-bool has_unloaded_bay(const BusbarLayout& layout, const BayCurrents& currents, BaySet open_bays);
+/// Returns whether `connections` balance `currents`, and would not if any bay with a closed breaker were moved.
+bool are_connections_proven(const BusbarLayout& layout, const BayConnections& connections, const BayCurrents& currents,
+                            BaySet open_bays);
 
 /// Returns the only connections that differ from `connections` in one bay and balance `currents`, if there are such.
 std::optional<BayConnections> correct_connections(const BusbarLayout& layout, const BayConnections& connections,

@@ -138,6 +138,19 @@ TEST_F(BusbarMonitorTest, RemembersTheUnreportedTransferOfAnIdleBayUntilAnInputC
   EXPECT_EQ(monitor.get_mismatch_start(), Tick::max());
 }
 
+TEST_F(BusbarMonitorTest, RemembersTheUnreportedTransferOfABayWhoseLoadTheErrorsOfTheSumsHide) {
+  for (const double load_pu : {1.0, 0.28}) {
+    const std::array loads{4.0 - load_pu, load_pu, -2.5, -1.5, 4.0};
+    run_ticks(100, loads);
+    run_ticks(60, {4.0 - load_pu, load_pu, -2.5, -1.5, 2.7});
+    run_ticks(100, loads);
+    fault_onset = tick;
+    run_ticks(3, {-20, load_pu, -12, -15, 27});
+    fault_onset.reset();
+    EXPECT_EQ(records[0].has_flag(TerminalFlag::bus_faulted), load_pu == 1.0);
+  }
+}
+
 TEST_F(BusbarMonitorTest, RefusesUntilTheReferenceFollowsTheFirstTickOfAnUnreportedTie) {
   for (const int quiet_tick_count : {0, 20}) {
     run_ticks(100, kLoads);
