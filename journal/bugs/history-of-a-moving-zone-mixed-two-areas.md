@@ -8,7 +8,7 @@ reason, fewer missing substations, or another id. After a move, an event report 
 **Cause:** A merged row took the first area that had a decision, and read the epoch's master in that area. It also added both areas' copies, so one log of each read as saved. `search_fault()` kept the owner's row unless
 only another area had decided. The event report named every breaker by the catalog of its own fault.
 
-**Fix:** A row belongs to the area whose command was accepted last. `search_fault()` returns the row of all logs, unless the owner's is `on_time`, which no other area can change. A switching event takes the catalog of its own time.
+**Fix:** A row belongs to the area whose command was accepted last. `search_fault()` returns the row of all logs, unless the owner's is `on_time`, which no other area can change. A switching event or an order takes the catalog of its own time.
 All 764 rows now agree.
 
 **Rejected:** always reading every area. An unreachable master of an unrelated area would then delay each explanation of a trip by its timeouts.

@@ -29,14 +29,6 @@ std::string get_target_name(const AreaCatalog& catalog, const OperatorOrder& ord
   return order.scope == OrderScope::breaker ? catalog.get_terminal_name(TerminalId{order.target}) : "";
 }
 
-/// Returns the catalog in which the order's target had its name at `time`.
-const AreaCatalog& find_order_catalog(const MergedHistory& history, const HistorySource& source,
-                                      const OperatorOrder& order, Timestamp time) {
-  return history.get_catalogs(source.catalog->get_area().id).find_catalog(time, [&](const AreaCatalog& catalog) {
-    return has_order_target(catalog, order);
-  });
-}
-
 template <class Entry>
 std::vector<Entry> read_entries(const HistorySource& source, Tick first, Tick last) {
   return read_entry_range(source, first, last).get_entries<Entry>();
@@ -59,6 +51,12 @@ OrderedJson describe_rejection(const AreaCatalog& catalog, const RejectedOrderEn
 }
 
 }  // namespace
+
+const AreaCatalog& find_order_catalog(const MergedHistory& history, AreaId area, const OperatorOrder& order,
+                                      Timestamp time) {
+  return history.get_catalogs(area).find_catalog(
+      time, [&](const AreaCatalog& catalog) { return has_order_target(catalog, order); });
+}
 
 OrderedJson describe_order(const AreaCatalog& catalog, const OperatorOrder& order) {
   return {{"time", format_time(order.issued_at)},
@@ -88,7 +86,7 @@ OrderedJson read_audit_trail(MergedHistory& history) {
     for (const OrderEntry& entry : read_entries_at<OrderEntry>(source, kReplayKey.tick)) {
       const OperatorOrder& order = entry.signed_order.order;
       AuditedOrder& audited = orders[{order.issued_at, entry.signed_order.signature}];
-      const AreaCatalog& catalog = find_order_catalog(history, source, order, order.issued_at);
+      const AreaCatalog& catalog = find_order_catalog(history, source.catalog->get_area().id, order, order.issued_at);
       audited.description = describe_order(catalog, order);
       if (order.action != OrderAction::trip_test) {
         continue;
@@ -126,7 +124,8 @@ OrderedJson read_rejected_orders(MergedHistory& history) {
       if (!listed_entries.insert(encode_entry(entry)).second) {
         continue;
       }
-      const AreaCatalog& catalog = find_order_catalog(history, source, entry.signed_order.order, entry.time);
+      const AreaCatalog& catalog =
+          find_order_catalog(history, source.catalog->get_area().id, entry.signed_order.order, entry.time);
       rejections.emplace(entry.time, describe_rejection(catalog, entry));
     }
   }

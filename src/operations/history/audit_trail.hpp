@@ -4,6 +4,10 @@
 
 namespace wabp {
 
+/// Returns the catalog of `area` in which the order's target had its name at `time`.
+const AreaCatalog& find_order_catalog(const MergedHistory& history, AreaId area, const OperatorOrder& order,
+                                      Timestamp time);
+
 OrderedJson describe_order(const AreaCatalog& catalog, const OperatorOrder& order);
 OrderedJson describe_trip_test(const AreaCatalog& catalog, const TripTestEntry& test);
 

@@ -132,7 +132,8 @@ EventRows collect_rows(const AreaEvent& event) {
     }
   }
   for (const OperatorOrder& order : event.orders) {
-    const OrderedJson description = describe_order(catalog, order);
+    const OrderedJson description =
+        describe_order(find_order_catalog(event.history, catalog.get_area().id, order, order.issued_at), order);
     rows.push_back({order.issued_at, fmt::format("order_{}", get_name(order.action)), "", description["target"],
                     description["operator"].get<std::string>() + ": " + description["reason"].get<std::string>()});
   }

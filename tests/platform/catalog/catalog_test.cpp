@@ -237,14 +237,20 @@ TEST_F(CatalogTest, ATripByTheZonesFormerAreaOutranksTheRefusalOfItsNewOne) {
 TEST_F(CatalogTest, AnEventReportNamesABreakerThatTheAreaLostBeforeTheFault) {
   const ZoneTerminal breaker = first_zone.breakers.at(0);
   const std::string breaker_name = AreaCatalog(config).get_terminal_name(breaker.terminal);
-  run_master(0s, {SwitchingEntry{breaker.terminal, kCatalogTestStart + 1s}});
+  OrderEntry block;
+  block.signed_order.order = {
+      .action = OrderAction::block, .scope = OrderScope::breaker, .target = to_underlying(breaker.terminal)};
+  block.signed_order.order.issued_at = kCatalogTestStart + 1s;
+  run_master(0s, {SwitchingEntry{breaker.terminal, kCatalogTestStart + 1s}, block});
   remove_zones_of(breaker.substation);
   const DecisionEntry decision = make_decision(1400ms);
   run_master(1200ms, {decision});
   const AreaCatalog catalog(config);
   MergedHistory history(make_sources(catalog), decision.decision.window);
   const AreaEvent event = read_area_event(make_sources(catalog), history.read_fault().value());
-  EXPECT_THAT(format_event_sequence(event), HasSubstr('"' + breaker_name + '"'));
+  const std::string text = format_event_sequence(event);
+  EXPECT_THAT(text, testing::ContainsRegex(R"("breaker_opened","[^"]+",")" + breaker_name + '"'));
+  EXPECT_THAT(text, HasSubstr(R"("order_block","",")" + breaker_name + '"'));
 }
 
 /// Two areas run `first_zone` at once, as during the deployment of its move from area 0 to area 1.
