@@ -65,7 +65,7 @@ Start with [the main job and its target](main-job-and-target.md), [handover](han
 - [zones-with-several-breakers-at-an-end](zones-with-several-breakers-at-an-end.md): A terminal is an oriented CT, and a shared CT has two. Summing a bay's CTs tripped 199 of 1,008 through faults.
 - [double-busbars](double-busbars.md): One check zone decides the fault. Positions propose its breakers, and currents confirm them.
 - [wrong-disconnector-positions](wrong-disconnector-positions.md): A set of breakers trips only if no single wrong position input would need another set.
-- [saturation-at-bays](saturation-at-bays.md): 98.2% of the faults in stations were on time, against a goal of 99.9%. Most misses follow another fault.
+- [saturation-at-bays](saturation-at-bays.md): 98.5% of the faults in stations were on time, against a goal of 99.9%. Most misses follow another fault.
 - [trip-delay-overshoot](trip-delay-overshoot.md): A delayed zone waits while its differential falls, and decides on persistent evidence: 2 late faults of 2,456 instead of 22 of 1,542.
 - [cleared-by-main-protection](cleared-by-main-protection.md): A fault that main protection clears within the delay is logged like a refusal, and shown as an outcome of its own.
 - [trip-inputs](trip-inputs.md): No measurement can verify one trip input, so the breaker-failure timer needs two, and the zone's differential.

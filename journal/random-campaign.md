@@ -207,7 +207,7 @@ line faults, three bus faults and six recloses onto a fault.
 
 #### Stations
 
-`wabp campaign --class NAME --one-core-percent 0`, on commit e0378155, with the first 30 and 50 of each hundred seeds. No run below violated a promise; seed 4100827 has an [unreported stuck breaker](wrong-disconnector-positions.md#an-open-finding). The goal without failures is 99.9% tripped;
+`wabp campaign --class NAME --one-core-percent 0`, on commit e0378155, with the first 30 and 50 of each hundred seeds. No run below violated a promise; seed 4100827 has an [unreported stuck breaker](bugs/returning-current-without-a-row.md). The goal without failures is 99.9% tripped;
 [the misses](saturation-at-bays.md#what-stands-in-the-way) mostly follow another fault.
 
 | Class | First seed | Runs | Faults | On time | Late | Refused |

@@ -46,3 +46,30 @@ The 62 misses of those 3,298 faults, before the last changes, in approximate cou
 | Other lines | 7 | A CT that the earlier fault saturated |
 
 Each is a bound that keeps a through fault from tripping. None was weakened without a transient test that could show the cost.
+
+## A second classification
+
+Seeds 5100000 to 5100199 had 76 misses in 4,473 faults (98.3% on time). Each was replayed with a trace of its zone's records and of the busbar's selection.
+
+| Kind | Misses | After | Why |
+|---|---|---|---|
+| A line or transformer is decided, but the interlock withholds it once a CT has saturated | 18 | 3 | See below |
+| A bus differential that an earlier external fault still blocks | about 14 | The same | Mostly beside a closed bay that reads nothing after an overcurrent. That equals a CT which a DC offset blocks, with a new external fault behind it |
+| A double busbar with an idle bay and an unloaded coupler, or a tie beside saturated CTs | about 13 | 4 more | Two sets of breakers fit. The 4 came with the [later checks of ties](wrong-disconnector-positions.md#two-more-findings), and were not traced |
+| A line with an open disconnector | 12 | The same | The proof by voltages needs 8 ms, and a CT saturates in 4; or an earlier fault is in the references |
+| A transformer after an external event | 10 | The same | In 8, one end omits its inrush bound while another holds a through bound, which blocks the zone until a CT has saturated |
+| A bus is decided, but withheld | 7 | The same | Not traced. Each follows another fault within 0.31 s |
+| Other lines | 2 | The same | |
+
+**The change.** The interlock bounds a saturated CT by its own outflow only while the differential keeps the sign that it had at the decision. But a decision at the second tick often rests on the end of a short first half wave.
+
+| Step | Misses that the traces showed it to concern |
+|---|---|
+| The sign is taken again at each tick at which every CT is linear, or feeds the differential by more than its load | About 14 |
+| A CT's own infeed is no outflow, although a bay passes a current through the zone beside it | 3 of those |
+| A saturated CT also loses its load, which is no outflow | About 5 |
+
+The three were run only together: 25 late faults became 10, and 98.5% were on time. `MeasuredSaturationTest` has a case for each. The two healthy trips of 6,400 [aimed pulses](bugs/pulse-at-an-onset-tripped-a-transformer.md) do not depend on them.
+
+**What stands in the way.** 99.9% allows 4 misses in these faults, and five kinds each have 7 or more. The four that were traced are states that a healthy zone can also produce, with the simulator's CTs that saturate after 4 ms at half of any fault's current.
+Releasing the bus's block when every CT feeds would have gained few of its 14, because of the idle bays, so it was not built.

@@ -52,8 +52,8 @@ The reply and the rise were measured alone on a variant that had no impulse boun
 **Wrong guess:** that 8,500 coincident cases without a healthy decision had cleared that change. At its full size of 38,400 (`failure_sweep --fourier --dc-offset --coincident`, 4,800 from each of 9000000, 9100000 to 9700000), the sweep gave two, in cases 9400955 and 9702526. The former rule gives neither.
 In the first, the time-domain differential lifted the bound of a saturated phase for one tick, and only the impulses of the chopped current had still held it. The sweep has no interlock, so whether a signal would have left is unknown.
 
-The bound now stays while the terminal's bus section is unbalanced, as it does with one core. That was derived from the first case, and cleared the second, which was found later. The sweep was not repeated, and the figures below predate this fix.
-So the time-domain differential is not secure by itself: tighten it before any other bound is removed. Case 9601971 has a line fault without a row, with the former rule too. It is untraced.
+The bound now stays while the terminal's bus section is unbalanced, as it does with one core. That was derived from the first case, and cleared the second, which was found later. Repeated on 4ae4ff9c, the 38,400 cases had no healthy decision. The figures below predate this fix.
+So the time-domain differential is not secure by itself: tighten it before any other bound is removed. Case 9601971 had a line fault [without a row](bugs/closed-window-replaced-a-candidate.md), with the former rule too.
 
 ## On fresh seeds
 

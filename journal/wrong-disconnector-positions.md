@@ -60,7 +60,7 @@ Not chosen: tripping the busbar that is faulted under both explanations, and lea
 
 ## What remains
 
-- A selector whose input has failed closes under 30 ms before the fault, and carries none of the fault's current. The load then still shows no tie. Refusing by the fault's currents alone would refuse most faults, since all infeeds have nearly the same angle. `BusbarTieThatClosed2MsBeforeAndReadsOpen` is expected to fail.
+- A selector whose input has failed closes in the very tick in which a three-phase fault begins, or later, and carries none of the fault's current. So does one that closes under 30 ms before a fault with too little load for [the increments](#a-tie-that-has-just-closed) to show it.
 - A coupler's path with under 1.5 times a selector's impedance, or a busbar long enough that other bays' currents matter, can hide a tie that reads open.
 - After a missed transfer, any later change of an input in that double busbar ends the suspicion.
 
@@ -77,7 +77,25 @@ The first 12,833 faults of `station_failures` (from seed 3700000) had three viol
 With these changes, 11,117 faults of `station_failures` (from seeds 3900000 and 4100000) and 4,504 of `stations` (from 4000000 and 4200000) had no violation. At the earlier rate of one in 4,000, that does not yet exclude
 further ones; the aim was 100,000 faults. The stub's proof by voltages takes 8 ms as before, and a tie can now delay a busbar's trip by a cycle. On the tuning seeds, the median time from inception went from 12.55 to 12.64 ms.
 
-## An open finding
+## A tie that has just closed
 
-`station_failures` seed 4100827, on commit e0378155: a transformer's breaker is stuck, and its current stops when the other breakers open. It returns about 400 ms after the trip, for about 80 ms, and the breaker-failure stage has no row.
-By then the record no longer shows the trip. Why the timer ended was not traced, and there is no test yet. No position input is involved at that station.
+A selector closed 2 ms before a fault, read open, and carried none of the fault's current. Only the load refutes such a tie, and the reference of the load is 8 to 16 ms old and a cycle long, so the trip omitted the other busbar.
+
+| Option | Verdict |
+|---|---|
+| Refuse whenever the fault's currents alone fit a tie | Not built. Most faults do, since all infeeds have nearly the same angle |
+| Wait a cycle for the load in the healthy phases | Not built. It delays most busbar faults by 20 ms, and a three-phase fault has no healthy phase |
+| A fixed threshold on the increments | Not built. At the noise that `ct_noise_a` permits, it would be about one standard deviation, and refuse every fault |
+| **The increments, above the measured noise** | A current that leaves one part and enters another, while the zone's sum stays smaller, marks the reference as outdated from its first tick. Until a newer reference exists, any tie is possible, so the fault is refused |
+
+## Two more findings
+
+`station_failures` found each in a run of its own, among about 25,000 faults.
+
+| Seed | Finding | Cause and change |
+|---|---|---|
+| 5200168 | A trip took both busbars, and omitted the coupler | A wrong input showed a tie, and a *healthy* phase of the saturated coupler seemed to prove it. A DC offset had taken half of its 0.6 pu, with harmonics under the noise. A smaller phase of a saturated CT may now have lost 2.5 times its reading |
+| 5300763 | A trip omitted a bay that both late inputs showed on its former busbar | The monitor had seen the transfer, but forgot it because the bay had 0.24 pu and so counted as loaded. The sums tolerate 5% of their largest current too, which hid that load. The threshold is deleted: the suspicion now ends when no single move of a bay balances the currents |
+
+The detector and the first of these changes were measured together: they add 4 refusals to 4,473 faults of `stations` (seeds 5100000 to 5100199).
+The stuck breaker of seed 4100827 is in [its own report](bugs/returning-current-without-a-row.md).
