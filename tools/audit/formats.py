@@ -31,7 +31,7 @@ SCHEMAS = {
     "FarEndRecord": "_:tick _:Block",
     "RecordRequest": "_:tick _:tick _:*I",
     "RelayRequest": "_:+B",
-    "MasterHeartbeat": "_:21s _:?q _:Q _:+I _:?q _:*I _:*Window",
+    "MasterHeartbeat": "_:21s _:?q _:Q _:+I _:?q _:*I _:*Window _:tick",
     "SubstationHeartbeat": "_:32s _:?q _:*B _:?H _:*16s _:?12s _:?DryRunResult _:?16s _:I _:16s",
     "DryRunResult": "_:18s _:*6s",
     "DatedBlock": "_:tick _:Block",

@@ -159,6 +159,9 @@ struct MasterHeartbeat {
   OpenEndList open_ends;
   /// The latest windows that the sender refused, or whose command was not accepted. Each is sent once.
   RecordingRequestList recording_requests;
+  /// For each window of the receiver's zones that starts from this tick on, the sender has no report, or one that the
+  /// receiver's own log holds.
+  Tick no_report_from;
 };
 
 struct DatedBlock {

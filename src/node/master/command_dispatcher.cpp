@@ -351,6 +351,12 @@ void CommandDispatcher::on_timer(Timestamp now, Timestamp drained_until) {
   }
 }
 
+bool CommandDispatcher::has_open_decision(NodeId substation) const {
+  return std::ranges::any_of(open_decisions_, [&](const OpenDecision& decision) {
+    return std::ranges::count(decision.zone->terminals, substation, &ZoneTerminal::substation) > 0;
+  });
+}
+
 void CommandDispatcher::on_clock_fault() {
   while (!open_decisions_.empty()) {
     close_decision(0, false);
@@ -382,6 +388,11 @@ void CommandDispatcher::close_decision(std::size_t index, bool is_window_closed)
   entry.outcome = entry.outcome == Outcome::late ? Outcome::unconfirmed : entry.outcome;
   if (entry.outcome == Outcome::unconfirmed) {
     links_.on_sole_report(*decision.zone, entry.window);
+  }
+  for (const ZoneTerminal& member : decision.zone->terminals) {
+    if (std::ranges::count(as_span(decision.targets), member.substation, &Target::substation) == 0) {
+      links_.on_unshared_report(member.substation, decision.close_at);
+    }
   }
   if (is_window_closed || entry.outcome != Outcome::unconfirmed) {
     log_.append_entry(entry);

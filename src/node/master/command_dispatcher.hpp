@@ -25,6 +25,8 @@ class CommandDispatcher {
   /// Closes every open decision, because its times are no longer valid.
   void on_clock_fault();
 
+  /// Returns whether a zone with a terminal at `substation` has a decision that some target has yet to accept.
+  bool has_open_decision(NodeId substation) const;
   Timestamp get_next_deadline() const { return next_deadline_; }
   const OutcomeCounters& get_counters() const { return counters_; }
 

@@ -396,6 +396,9 @@ void Master::send_heartbeats(Duration monotonic, Timestamp evaluated_until) {
     const std::size_t link_index = links_.fill_next_heartbeat(heartbeat, is_report_durable, now_, evaluated_until);
     heartbeat.requests_sparse_frames = load_shedder_.requests_sparse_frames(
         static_cast<int>(link_index), static_cast<int>(links_.get_link_count()), monotonic);
+    if (dispatcher_.has_open_decision(links_.get_substation(link_index))) {
+      heartbeat.no_report_from = std::max(heartbeat.no_report_from, to_tick(now_));
+    }
     engine_.for_each_open_end(links_.get_substation(link_index), [&](TerminalId terminal) {
       if (heartbeat.open_ends.size() < heartbeat.open_ends.capacity()) {
         heartbeat.open_ends.push_back(terminal);

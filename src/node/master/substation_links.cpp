@@ -15,6 +15,8 @@ constexpr Duration kMaxFrameReordering = 150ms;
 /// Coverage begins this long after the start of a run, and thus not before its first frame has arrived.
 constexpr Duration kMaxRunStartAge = kCheckpointInterval;
 constexpr Duration kReachabilityTimeout = 150ms;
+/// A fault has one report, although its pickup lasts for several windows.
+constexpr Duration kReportedPickupLength = 1s;
 constexpr Duration kPathProbeInterval = 2s;
 constexpr Duration kPathProbeRetryInterval = 75ms;
 /// Random loss of 10% in each direction exceeds it at one probe in 600,000.
@@ -155,15 +157,21 @@ void SubstationLinks::end_frame_runs() {
 }
 
 void SubstationLinks::on_sole_report(const ZoneConfig& zone, const Window& window) {
+  const Timestamp close_time = get_window_close_time(window, zone.settings, timing_);
   for (const ZoneTerminal& member : zone.terminals) {
     Link& link = links_[indices_.at(member.substation)];
-    link.sole_report_until =
-        std::max(link.sole_report_until, to_tick(get_window_close_time(window, zone.settings, timing_)));
+    link.sole_report_until = std::max(link.sole_report_until, to_tick(close_time));
+    on_unshared_report(member.substation, close_time);
     if (RecordingRequestList& requests = link.recording_requests;
         requests.size() < requests.capacity() && std::ranges::count(as_span(requests), window) == 0) {
       requests.push_back(window);
     }
   }
+}
+
+void SubstationLinks::on_unshared_report(NodeId substation, Timestamp close_time) {
+  Tick& no_report_from = links_[indices_.at(substation)].no_report_from;
+  no_report_from = std::max(no_report_from, to_tick(close_time + kReportedPickupLength));
 }
 
 void SubstationLinks::expedite_heartbeats() {
@@ -183,6 +191,7 @@ std::size_t SubstationLinks::fill_next_heartbeat(MasterHeartbeat& heartbeat, boo
     heartbeat.reported_from = std::max(heartbeat.reported_from, link.sole_report_until);
   }
   heartbeat.reported_until = std::min(link.last_tick, heartbeat.reported_until);
+  heartbeat.no_report_from = link.no_report_from;
   heartbeat.inbound_delay = clock_monitor_.get_inbound_delay(index);
   heartbeat.zone_digest = get_zone_digest(index);
   if (link.has_config_mismatch) {

@@ -62,6 +62,8 @@ class SubstationLinks {
   void end_frame_runs();
   /// Notes that no breaker log may hold the report of `window` of `zone`, so that it depends on this master's disk.
   void on_sole_report(const ZoneConfig& zone, const Window& window);
+  /// Notes a report of a window that closes at `close_time`, and that the log of `substation` may lack.
+  void on_unshared_report(NodeId substation, Timestamp close_time);
 
   /// Returns the index of the substation whose heartbeat is due, and sets the fields of `heartbeat` that depend on it.
   /// Unless `is_report_durable`, its `reported_until` counts reports that are still in memory.
@@ -103,6 +105,8 @@ class SubstationLinks {
     Duration frame_age{};
     /// The end of the latest window of on_sole_report().
     Tick sole_report_until;
+    /// See MasterHeartbeat.
+    Tick no_report_from;
     /// For the next heartbeat.
     RecordingRequestList recording_requests;
     /// The latest unbroken interval in which the heartbeats show that the substation wrote no refusal.

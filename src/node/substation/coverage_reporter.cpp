@@ -40,14 +40,15 @@ void CoverageReporter::on_delegated_report(TickInterval window) {
   delegated_ = {std::min(earlier.from, window.from), std::max(earlier.until, window.until)};
 }
 
-void CoverageReporter::on_master_coverage(TickInterval interval) {
+void CoverageReporter::on_master_coverage(std::size_t master_index, TickInterval interval) {
   if (interval.is_empty()) {
     return;
   }
-  if (interval.from > master_covered_until_) {
-    unconfirmed_until_ = interval.from + kCheckpointInterval;
+  Tick& covered_until = master_covered_until_[master_index];
+  if (interval.from > covered_until) {
+    unconfirmed_ = {covered_until, std::max<Tick>(unconfirmed_.until, interval.from + kCheckpointInterval)};
   }
-  master_covered_until_ = std::max(master_covered_until_, interval.until);
+  covered_until = std::max(covered_until, interval.until);
 }
 
 void CoverageReporter::on_timer(Tick first_pending_start) {
@@ -58,13 +59,16 @@ void CoverageReporter::on_timer(Tick first_pending_start) {
   was_clock_trusted_ |= station_.clock_monitor.is_good();
   log_forward_step();
   own_interval_.until = std::min(last_measured_tick_.value_or(Tick{}), first_pending_start);
+  // The other master may crash before it logs its coverage of that time.
+  if (suspect_until_ > unconfirmed_.from) {
+    required_until_ = std::max(required_until_, unconfirmed_.until);
+  }
   if (delegated_ && delegated_->from <= first_pending_start) {
     own_interval_.until = std::min(own_interval_.until, delegated_->from);
-    required_until_ = std::max(required_until_, unconfirmed_until_);
     log_own_interval();
     own_interval_.from = std::max(own_interval_.from, std::exchange(delegated_, std::nullopt)->until);
   }
-  if (own_interval_.until > master_covered_until_ + kMaxMasterLag) {
+  if (own_interval_.until > std::ranges::max(master_covered_until_) + kMaxMasterLag) {
     required_until_ = std::max(required_until_, own_interval_.until);
   }
   if (own_interval_.until - logged_until_ >= get_coverage_entry_interval(logged_until_ - quiet_from_)) {
@@ -94,8 +98,9 @@ void CoverageReporter::discard_intervals() {
   repeated_until_ = station_.clock_monitor.get_trusted_until();
   last_measured_tick_.reset();
   delegated_.reset();
-  previous_quiet_interval_ = own_interval_ = {};
-  quiet_from_ = suspect_until_ = logged_until_ = master_covered_until_ = unconfirmed_until_ = {};
+  previous_quiet_interval_ = own_interval_ = unconfirmed_ = {};
+  quiet_from_ = suspect_until_ = logged_until_ = {};
+  master_covered_until_ = {};
   required_until_ = Tick{1ms};
 }
 

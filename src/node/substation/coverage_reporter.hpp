@@ -18,10 +18,10 @@ class CoverageReporter {
   void on_pickup(Tick tick);
   /// The report of a suspect that ends at `until` is in this substation's log.
   void on_own_report(Tick until) { required_until_ = std::max(required_until_, until); }
-  /// The report of the suspect `window`, if it needs one, is left to a master.
+  /// The suspect `window` may have a report that only a master's log holds.
   void on_delegated_report(TickInterval window);
   /// A master has received this substation's frames throughout `interval`, and reported on them.
-  void on_master_coverage(TickInterval interval);
+  void on_master_coverage(std::size_t master_index, TickInterval interval);
   /// `first_pending_start` is the start of the earliest unresolved suspect, or Tick::max().
   void on_timer(Tick first_pending_start);
   void on_clock_fault();
@@ -63,9 +63,10 @@ class CoverageReporter {
   Tick logged_until_;
   /// The own interval must be logged up to this tick. The first entry shows when the substation entered service.
   Tick required_until_ = Tick{1ms};
-  Tick master_covered_until_;
-  /// The end of the latest time that no master confirmed. A quiet interval normally bridges it.
-  Tick unconfirmed_until_;
+  /// Indexed like AreaConfig::masters.
+  std::array<Tick, 2> master_covered_until_{};
+  /// The latest time that one of the masters did not confirm. A quiet interval bridges it unless a suspect follows.
+  TickInterval unconfirmed_;
   /// The good clock had passed the earlier ticks before its latest step. To cover them now would hide their gaps.
   Tick repeated_until_;
   /// The clock has been trusted since its last large step, so it is exact enough for an entry.

@@ -116,11 +116,11 @@ void RefusalReporter::on_heartbeat(const Envelope& envelope, const MasterHeartbe
     return is_zone_shared_[suspect.zone_index][master_index] && observed_from <= suspect.window.start;
   };
   const auto has_holder = [&](const FaultCandidate& suspect) { return holder_heard_at_ >= suspect.window.start; };
-  coverage_.on_master_coverage({heartbeat.reported_from, heartbeat.reported_until});
+  coverage_.on_master_coverage(master_index, {heartbeat.reported_from, heartbeat.reported_until});
   std::erase_if(suspects_, [&](const FaultCandidate& suspect) {
     const bool is_confirmed = is_observed(suspect) && has_holder(suspect) &&
                               heartbeat.reported_until >= suspect.close_at + kMasterReportDelay;
-    if (is_confirmed) {
+    if (is_confirmed && suspect.window.start < heartbeat.no_report_from) {
       coverage_.on_delegated_report({suspect.window.start, to_tick(suspect.close_at)});
     }
     return is_confirmed;

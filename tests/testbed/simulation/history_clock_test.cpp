@@ -322,17 +322,14 @@ TEST_F(HistoryClock, HolderCoversABriefLossOfFramesWhileItsStandbyRestarts) {
 }
 
 // Only the standby receives the pickup. It confirms it, and crashes before it has logged its coverage.
-TEST_F(HistoryClock, PickupThatOnlyACrashedStandbyReceivedIsAGap) {
+TEST_F(HistoryClock, PickupThatOnlyACrashedStandbyReceivedIsNoGap) {
   simulate_events(
       5000,
       "{at_ms = 1000, action = 'fault', type = 'abc'},"
       "{at_ms = 980, action = 'cut', target = 's0000', peer = 'holder', one_way = true, duration_ms = 150}," +
           format_outage("area0-standby", 1300, 1400),
       8);
-  EXPECT_EQ(measure_gaps(0s, 950ms), 0);
-  EXPECT_EQ(measure_gaps(1005ms, 1045ms), 40);
-  EXPECT_EQ(measure_gaps(1200ms, 4s), 0);
-  expect_known_failure("gap after a lost pickup and a crash", [&] { EXPECT_EQ(measure_gaps(0s, 4s), 0); });
+  EXPECT_EQ(measure_gaps(0s, 4s), 0);
 }
 
 TEST_F(HistoryClock, SubstationThatRestartsWithItsClockBehindKeepsItsGap) {
