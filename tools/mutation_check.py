@@ -129,6 +129,8 @@ def main() -> None:
     parser.add_argument("--dry-run", action="store_true", help="only check that each edit matches the source")
     parser.add_argument("names", nargs="*", help="the mutants to check; by default all")
     options = parser.parse_args()
+    # An invariant that ended a run would hide whether the checker detects the mutant.
+    os.environ["WABP_ON_INVARIANT_VIOLATION"] = "alarm"
     mutants = tomllib.loads((SOURCE_DIRECTORY / "tools" / "mutants.toml").read_text())
     if unknown_names := set(options.names) - mutants.keys():
         sys.exit(f"tools/mutants.toml has no mutant named {', '.join(sorted(unknown_names))}")

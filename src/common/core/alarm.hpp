@@ -15,7 +15,8 @@ BOOST_DEFINE_FIXED_ENUM_CLASS(Alarm, std::uint8_t, clock_fault, no_holder, stand
                               operator_block, shadow_mode, orders_unknown, clock_unsynchronized, clock_offset,
                               line_misaligned, duplicate_node, trip_output_failed, standing_differential,
                               watchdog_failed, small_path_mtu, clock_holdover, rollout_awaits_files,
-                              rollout_awaits_commit, network_a_failed, network_b_failed, disk_low, far_end_unreachable)
+                              rollout_awaits_commit, network_a_failed, network_b_failed, disk_low, far_end_unreachable,
+                              invariant_violated)
 
 /// How long an alarm stays raised after a momentary cause.
 inline constexpr Duration kAlarmHoldTime = 60s;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/core/invariant.hpp"
 #include "protection/rule/breaker_selection.hpp"
 #include "protection/rule/config_hash.hpp"
 #include "protection/rule/fault_rule.hpp"
@@ -71,7 +72,8 @@ CommandDispatcher::CommandDispatcher(const MasterConfig& config, Endpoint& endpo
       blocks_(blocks),
       orders_(orders),
       detours_(detours),
-      log_(log) {
+      log_(log),
+      last_windows_(config.zones.size()) {
   for (const ZoneConfig& zone : config.zones) {
     zone_hashes_.push_back(compute_config_hash(zone, zone.settings));
   }
@@ -91,6 +93,10 @@ void CommandDispatcher::dispatch_decision(const ZoneConfig& zone, const Window& 
   authority_.on_decision(as_span(substations), now);
   const Role role = get_role(now);
   const Timestamp sent_at = transmit_decision(decision, role, now);
+  check_invariant(std::exchange(last_windows_[&zone - config_.zones.data()], window) != window,
+                  "stage {} of zone {} was decided twice for the window that starts at tick {}", window.stage,
+                  to_underlying(zone.id), window.start.time_since_epoch().count());
+  check_decision(zone, decision.content.decision, evidence);
   decision.forwarded_tick = evidence.tick;
   // The evidence of a dead-station stage is not of the zone's terminals, and has no blocks.
   for (const TaggedRecord& tagged : as_span(evidence.records).first(zone.terminals.size())) {
@@ -234,7 +240,7 @@ Timestamp CommandDispatcher::transmit_decision(OpenDecision& decision, const Rol
     if (role.is_holder) {
       const Command command{content, authority_.get_proof(target.substation, now)};
       sent_at = send_copy(target, command, now);
-      authority_.on_command_sent(content.deadline);
+      authority_.on_command_sent(content.epoch, content.deadline, now);
       relay_requests.push_back(detours_.make_request());
       relay_targets.push_back(&target);
     } else {
@@ -358,6 +364,7 @@ bool CommandDispatcher::has_open_decision(NodeId substation) const {
 }
 
 void CommandDispatcher::on_clock_fault() {
+  std::ranges::fill(last_windows_, std::nullopt);
   while (!open_decisions_.empty()) {
     close_decision(0, false);
   }

@@ -118,6 +118,8 @@ class CommandDispatcher {
   LogService& log_;
   /// In the order of MasterConfig::zones.
   std::vector<ConfigHash> zone_hashes_;
+  /// Of each zone's latest decision since the last clock fault, after which ticks may repeat.
+  std::vector<std::optional<Window>> last_windows_;
   std::vector<OpenDecision> open_decisions_;
   Timestamp next_deadline_ = kNever;
   /// Until then, some substation may have another fault rule, and so retransmissions carry the latest evidence.

@@ -1,5 +1,6 @@
 #include "node/master/master.hpp"
 
+#include "common/core/invariant.hpp"
 #include "common/core/overloaded.hpp"
 #include "protocol/replication/log_alarms.hpp"
 
@@ -445,6 +446,7 @@ void Master::fill_status(MasterStatus& status) const {
     alarms.raise_if(Alarm::standing_differential,
                     impairment && impairment->reason == RefusalReason::standing_differential);
   }
+  alarms.raise_if(Alarm::invariant_violated, has_violated_invariant());
   alarms.raise_if(Alarm::history_incomplete, !status.log.is_history_complete);
   alarms.raise_if(Alarm::datagrams_rejected, now_ < endpoint_.get_last_rejection_time() + kAlarmHoldTime);
   alarms.raise_if(Alarm::config_mismatch, links_.has_deadline_mismatch());

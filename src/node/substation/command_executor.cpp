@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "common/core/invariant.hpp"
 #include "node/substation/decision_verifier.hpp"
 #include "node/substation/trip_preconditions.hpp"
 #include "protection/rule/breaker_selection.hpp"
@@ -236,10 +237,26 @@ Verdict CommandExecutor::execute_decision(const ProvenDecision& content, Timesta
     return Verdict::not_persistent;
   }
   const Verdict verdict = trip_breakers(*zone.config, content, evidence, now, last_timely_time);
+  check_execution(*zone.config, content, evidence, now);
   ExecutionHistory& history = executions_[*zone_index];
   std::shift_right(history.begin(), history.end(), 1);
   history.front() = {window, {station_.config.id, verdict, content.epoch, now}};
   return verdict;
+}
+
+void CommandExecutor::check_execution(const ZoneConfig& zone, const ProvenDecision& content, const Evidence& evidence,
+                                      Timestamp now) const {
+  check_invariant(content.epoch >= get_current_epoch() && content.epoch != Epoch{},
+                  "a command of epoch {} was accepted under epoch {}", to_underlying(content.epoch),
+                  to_underlying(get_current_epoch()));
+  check_invariant(now <= content.deadline, "a command for zone {} was accepted {} ns after its deadline",
+                  to_underlying(zone.id), (now - content.deadline).count());
+  // The far end of a breaker-failure stage knows only its own breakers.
+  Decision local_part;
+  std::ranges::copy_if(as_span(content.decision.breakers), std::back_inserter(local_part.breakers), [&](TerminalId id) {
+    return std::ranges::count(station_.config.terminals, id, &TerminalConfig::id) > 0;
+  });
+  check_decision(zone, local_part, evidence);
 }
 
 Verdict CommandExecutor::trip_breakers(const ZoneConfig& zone, const ProvenDecision& content, const Evidence& evidence,

@@ -89,6 +89,9 @@ class CommandExecutor {
   Verdict execute_decision(const ProvenDecision& content, Timestamp now, Evidence& evidence);
   Verdict trip_breakers(const ZoneConfig& zone, const ProvenDecision& content, const Evidence& evidence, Timestamp now,
                         Timestamp last_timely_time);
+  /// Checks the invariants of a command that has passed every verification.
+  void check_execution(const ZoneConfig& zone, const ProvenDecision& content, const Evidence& evidence,
+                       Timestamp now) const;
   void report_command(const CommandEntry& entry);
   /// Reports the window's execution if there was one, and otherwise `verdict`.
   void send_acknowledgement(NodeId master, const Window& window, Verdict verdict, Timestamp now);

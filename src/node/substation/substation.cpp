@@ -1,5 +1,6 @@
 #include "node/substation/substation.hpp"
 
+#include "common/core/invariant.hpp"
 #include "protocol/replication/log_alarms.hpp"
 
 namespace wabp {
@@ -319,6 +320,7 @@ void Substation::fill_station_status(SubstationStatus& status) const {
                                                      now_ - last_recorded_tick_ > kHeartbeatInterval);
   status.alarms.raise_if(Alarm::trip_output_failed, station_.breaker_driver.has_failed_output());
   status.alarms.raise_if(Alarm::far_end_unreachable, station_.far_end_monitor.has_unreachable_far_end());
+  status.alarms.raise_if(Alarm::invariant_violated, has_violated_invariant());
   status.duplicate_node = station_.endpoint.find_duplicate_peer(now_);
   status.alarms.raise_if(Alarm::duplicate_node, status.duplicate_node.has_value());
   status.alarms.raise_if(Alarm::datagrams_rejected,

@@ -5,6 +5,7 @@
 #include <csignal>
 
 #include "common/core/errors.hpp"
+#include "common/core/invariant.hpp"
 #include "platform/runtime/background_sink.hpp"
 #include "platform/runtime/detached_process.hpp"
 #include "platform/runtime/event_loop.hpp"
@@ -60,6 +61,8 @@ int parse_and_serve(const DaemonProgram& program, int argc, char** argv, std::sh
   install_signal_handlers();
   text_log = BackgroundSink::start_sink(STDERR_FILENO);
   spdlog::set_default_logger(std::make_shared<spdlog::logger>(program.name, text_log));
+  // An exit would end protection, and the other nodes verify what this one sends.
+  continue_after_invariant_violations([](const std::string& message) { spdlog::error("{}", message); });
   if (!lock_memory()) {
     spdlog::warn("cannot lock the memory: that needs an unlimited RLIMIT_MEMLOCK or CAP_IPC_LOCK");
   }

@@ -1,5 +1,7 @@
 #include "protection/rule/breaker_selection.hpp"
 
+#include "common/core/invariant.hpp"
+
 #include <algorithm>
 #include <bitset>
 
@@ -174,6 +176,16 @@ void omit_healthy_busbars(const ZoneConfig& zone, const Evidence& evidence, Brea
 }
 
 }  // namespace
+
+void check_decision(const ZoneConfig& zone, const Decision& decision, const Evidence& evidence) {
+  for (const TerminalId breaker : decision.breakers) {
+    check_invariant(std::ranges::count(zone.breakers, breaker, &ZoneTerminal::terminal) > 0,
+                    "a decision for zone {} names the foreign breaker {}", to_underlying(zone.id),
+                    to_underlying(breaker));
+  }
+  check_invariant(evidence.records.size() >= zone.terminals.size(), "a decision for zone {} has {} of {} records",
+                  to_underlying(zone.id), evidence.records.size(), zone.terminals.size());
+}
 
 FarConnection find_far_connection(const ZoneConfig& zone, const Decision& decision, const Evidence& evidence,
                                   const SubstationConfig& config, std::span<const TerminalRecord> records) {

@@ -17,6 +17,10 @@ inline bool has_selectable_breakers(const ZoneConfig& zone) {
 /// `zone`. A position thus decides only which breakers of a faulted zone trip, and never whether it is faulted.
 BreakerSelection select_breakers(const ZoneConfig& zone, const Evidence& evidence);
 
+/// Checks the invariants of a decision that is commanded or executed: it names only breakers of `zone`, and `evidence`
+/// has a record of each terminal.
+void check_decision(const ZoneConfig& zone, const Decision& decision, const Evidence& evidence);
+
 /// Returns whether the substation's breakers in `decision` are connected to the failed breaker of `zone`, whose own
 /// substation cannot know that. `records` are those of SubstationConfig::terminals at the tick of `evidence`.
 FarConnection find_far_connection(const ZoneConfig& zone, const Decision& decision, const Evidence& evidence,

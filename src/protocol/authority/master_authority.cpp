@@ -2,6 +2,7 @@
 
 #include <boost/range/join.hpp>
 
+#include "common/core/invariant.hpp"
 #include "protocol/authority/serial.hpp"
 
 namespace wabp {
@@ -141,6 +142,16 @@ void MasterAuthority::on_decision_staged(NodeId target, Timestamp deadline, Time
     staged_targets_.push_back({target, deadline});
     next_bid_at_ = now;
   }
+}
+
+void MasterAuthority::on_command_sent(Epoch epoch, Timestamp deadline, Timestamp now) {
+  check_invariant(epoch == get_bid_epoch() && get_epoch_master(area_, epoch) == self_ && epoch >= started_epoch_,
+                  "a command has epoch {}, but this master bids epoch {} and epoch {} has started",
+                  to_underlying(epoch), to_underlying(get_bid_epoch()), to_underlying(started_epoch_));
+  check_invariant(now < std::min(leader_term_.get_granted_until(), granter_.get_earliest_revocation()) &&
+                      !granter_.is_bidding_suspended(now),
+                  "a command of epoch {} was sent outside its grants or during a peer grant", to_underlying(epoch));
+  timers_.commanding_until = std::max(timers_.commanding_until, deadline);
 }
 
 void MasterAuthority::on_timer(Timestamp now, bool is_healthy) {

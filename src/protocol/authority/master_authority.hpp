@@ -70,7 +70,7 @@ class MasterAuthority {
   /// Called after each StagedDecision sent to `target`. Until `deadline`, witnesses apply the short failure timeout.
   void on_decision_staged(NodeId target, Timestamp deadline, Timestamp now);
   /// Called after each Command sent. A handover would make it stale in flight, so none is planned before `deadline`.
-  void on_command_sent(Timestamp deadline) { timers_.commanding_until = std::max(timers_.commanding_until, deadline); }
+  void on_command_sent(Epoch epoch, Timestamp deadline, Timestamp now);
   /// `is_healthy` means no backlog and a good clock.
   void on_timer(Timestamp now, bool is_healthy);
   /// Keeps authority exclusive under each error of this master's clock within `uncertainty`.

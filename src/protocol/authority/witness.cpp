@@ -2,6 +2,7 @@
 
 #include <bit>
 
+#include "common/core/invariant.hpp"
 #include "protocol/authority/quorum.hpp"
 #include "protocol/authority/serial.hpp"
 #include "protocol/authority/timing.hpp"
@@ -100,7 +101,9 @@ void Witness::on_timer(Timestamp now, Timestamp drained_until) {
     return;
   }
   if (is_answer_due_[0] || is_answer_due_[1] || now >= failure_deadline_) {
+    const Grant previous_grant = run_.grant;
     update_grant(now, drained_until);
+    check_grant(previous_grant, now);
     const std::size_t grantee_index = get_master_index(run_.grant.epoch);
     send_answer(grantee_index, now, drained_until);
     send_answer(1 - grantee_index, now, drained_until);
@@ -135,6 +138,27 @@ void Witness::update_grant(Timestamp now, Timestamp drained_until) {
       send_to_staged_targets(1 - selection.master_index, now);
     }
   }
+}
+
+void Witness::check_grant(const Grant& previous, Timestamp now) const {
+  const Grant& grant = run_.grant;
+  const auto epoch = to_underlying(grant.epoch);
+  if (grant.epoch == previous.epoch) {
+    check_invariant(grant.from == previous.from && grant.until >= previous.until,
+                    "the grant for epoch {} was shortened or moved", epoch);
+  } else {
+    check_invariant(grant.from >= std::max(previous.until, quarantined_until_),
+                    "the grant for epoch {} overlaps the quarantine or the grant for epoch {}", epoch,
+                    to_underlying(previous.epoch));
+    check_invariant(
+        grant.epoch >= previous.highest_epoch || arbiter_.get_bidder(get_master_index(grant.epoch)).bid.holds_authority,
+        "the unclaimed epoch {} was granted after epoch {}", epoch, to_underlying(previous.highest_epoch));
+  }
+  check_invariant(grant.highest_epoch >= std::max(previous.highest_epoch, grant.epoch),
+                  "the grant for epoch {} understates the highest epoch as {}", epoch,
+                  to_underlying(grant.highest_epoch));
+  check_invariant(grant.until == previous.until || grant.until <= now + get_max_grant_length(area_),
+                  "the grant for epoch {} outlasts the quarantine of a restart", epoch);
 }
 
 void Witness::extend_run(const Bid& bid, Timestamp now) {

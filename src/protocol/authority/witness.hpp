@@ -35,6 +35,8 @@ class Witness {
   /// Returns whether the holder's latest bid needs no answer, because that would extend its grant by little.
   bool is_answer_redundant(const Bid& bid) const;
   void update_grant(Timestamp now, Timestamp drained_until);
+  /// Checks the invariants of the step from `previous` to the latest grant.
+  void check_grant(const Grant& previous, Timestamp now) const;
   void extend_run(const Bid& bid, Timestamp now);
   void start_run(const BidArbiter::Selection& selection, Timestamp now);
   Timestamp compute_release_horizon(const Bid& bid, Timestamp from, Timestamp now) const;

@@ -6,6 +6,7 @@
 #include <csignal>
 #include <fstream>
 
+#include "common/core/invariant.hpp"
 #include "planning/planner/deployment.hpp"
 #include "platform/runtime/clock.hpp"
 
@@ -47,10 +48,13 @@ NodeProcess::NodeProcess(const RunSetup& setup, NodeId node, const SharedArray<I
   invocation_ = {.arguments = {node_.is_master ? setup.programs.master : setup.programs.substation, "--config",
                                get_node_config_path(setup.output_directory, node_)},
                  .output_file = get_node_directory(setup.output_directory, node_) / "output.log"};
+  // The checker reports the daemon's exit.
+  invocation_.environment = {fmt::format("{}=fail", kInvariantResponseVariable)};
   if (!has_node_action(setup.scenario)) {
     return;
   }
-  invocation_.environment = make_preload_environment(setup.programs.injection_library);
+  std::ranges::move(make_preload_environment(setup.programs.injection_library),
+                    std::back_inserter(invocation_.environment));
   invocation_.environment.push_back(fmt::format("{}={}", kPageDescriptorVariable, pages.get_descriptor()));
   invocation_.environment.push_back(fmt::format("{}={}", kPageIndexVariable, page_index));
   invocation_.inherited_descriptor = pages.get_descriptor();

@@ -262,7 +262,8 @@ TEST_F(Handover, HolderCutFromASubstationAndFromItsPeerHandsOver) {
 
 TEST_F(Handover, CommandsInFlightDeferAHandoverForALimitedTime) {
   area.set_both_directions({kPrimary}, {kTarget}, kCutPath);
-  area.get_master(kPrimary).on_command_sent(area.get_time() + 1s);
+  MasterAuthority& holder = area.get_master(kPrimary);
+  holder.on_command_sent(holder.get_bid_epoch(), area.get_time() + 1s, area.get_time());
   area.run_for(300ms);
   EXPECT_EQ(area.find_holder(), kPrimary);
   area.run_for(100ms);
