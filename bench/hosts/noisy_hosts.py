@@ -42,9 +42,10 @@ def draw_episodes(generator: random.Random, rate_per_second: float, mean_ms: flo
         time_ms += length_ms
 
 
-def make_noise(generator: random.Random, substation_count: int, scale: float) -> Iterator[str]:
+def make_noise(generator: random.Random, substation_count: int, scale: float, primary_scale: float) -> Iterator[str]:
     for node in (*MASTERS, *(f"s{index:04}" for index in range(substation_count))):
-        for at_ms, length_ms in draw_episodes(generator, scale * STALLS_PER_SECOND, MEAN_STALL_MS):
+        rate_per_second = (primary_scale if node == MASTERS[0] else 1) * scale * STALLS_PER_SECOND
+        for at_ms, length_ms in draw_episodes(generator, rate_per_second, MEAN_STALL_MS):
             # A stall of one virtual core spares a master's watchdog.
             scope = generator.choice(("host", "process"))
             yield format_event(at_ms, "pause", target=node, scope=scope, duration_ms=length_ms)
@@ -69,7 +70,7 @@ def make_failures(generator: random.Random, failure: str, interval_ms: int) -> I
 def make_scenario(options: argparse.Namespace, seed: int) -> tuple[str, int]:
     """Returns the scenario's text and the number of its failure events, which follow the storm."""
     generator = random.Random(seed)
-    noise = list(make_noise(generator, options.substations, options.noise))
+    noise = list(make_noise(generator, options.substations, options.noise, options.primary_noise))
     failures = list(make_failures(generator, options.failure, options.failure_interval_ms))
     storm = format_event(0, "storm", count=FAULT_COUNT, duration_ms=DURATION_MS, zipf_exponent=1.2)
     events = ",\n".join((storm, *failures, *noise))
@@ -120,6 +121,7 @@ def main() -> None:
     parser.add_argument("--jobs", type=int, default=4)
     parser.add_argument("--substations", type=int, default=30)
     parser.add_argument("--noise", type=float, default=1, help="a factor on the rates of stalls and spikes")
+    parser.add_argument("--primary-noise", type=float, default=1, help="a further factor on the primary's stalls")
     parser.add_argument("--failure", choices=("none", "process_kill", "host_kill", "pause"), default="none")
     parser.add_argument("--failure-interval-ms", type=int, default=1500)
     parser.add_argument("--delay-ms", type=float, nargs=2, default=[4.5, 11.5], help="the range of the paths' delays")

@@ -51,6 +51,8 @@ struct Connectivity {
   std::uint16_t mismatch_count = 0;
   /// The part of `substation_count` that received its latest commands late.
   std::uint16_t late_count = 0;
+  /// The share of the last second in which the master was late with its bids.
+  std::uint16_t stall_percent = 0;
 };
 
 /// From a fit master to each witness: it requests `epoch` from the datagram's send time to `until`.

@@ -27,6 +27,8 @@ constexpr Duration kMaxBidDelay = 2 * kMaxWitnessDelay;
 constexpr Duration kEpochReportInterval = 25ms;
 /// Two masters that both trust their clocks differ by less, so a fresh epoch of the peer raises no lead.
 constexpr Duration kMaxMasterClockOffset = 10ms;
+/// A master whose Connectivity::stall_percent exceeds twice its peer's by this value is the noisier one.
+constexpr int kMinStallPercentExcess = 4;
 
 /// A path without margin counts for the holder alone, so that jitter cannot move authority back and forth.
 int count_gained_substations(const Connectivity& successor, const Connectivity& holder) {
@@ -45,9 +47,13 @@ bool is_better_connected(const PeerBid& peer, const Connectivity& own) {
   const int late_gain = get_rejection_gain(&Connectivity::late_count);
   const bool do_late_commands_count = present_gain == 0 || 2 * std::abs(late_gain) > own.substation_count;
   const int gained_count = present_gain + (do_late_commands_count ? late_gain : 0);
-  const bool is_faster = peer.connectivity.mean_delay + peer.connectivity.mean_outbound_delay <=
-                         own.mean_delay + own.mean_outbound_delay - 2 * kMinDelayAdvantage;
-  return gained_count == 0 ? !peer.has_stepped_down && is_faster : gained_count > 0;
+  const Duration extra_round_trip =
+      peer.connectivity.mean_delay + peer.connectivity.mean_outbound_delay - own.mean_delay - own.mean_outbound_delay;
+  const bool is_faster = extra_round_trip <= -2 * kMinDelayAdvantage;
+  // A peer that is clearly slower would return authority.
+  const bool is_quieter = extra_round_trip < kMinDelayAdvantage &&
+                          own.stall_percent >= 2 * peer.connectivity.stall_percent + kMinStallPercentExcess;
+  return gained_count == 0 ? !peer.has_stepped_down && (is_faster || is_quieter) : gained_count > 0;
 }
 
 }  // namespace
@@ -324,6 +330,7 @@ void MasterAuthority::review_membership(Timestamp now) {
 
 void MasterAuthority::review_handover(Timestamp now) {
   connectivity_ = substations_.compute_connectivity(now);
+  connectivity_.stall_percent = stall_share_.get_percent();
   const bool is_peer_better = witness_links_.has_quorum(membership_.get_witnesses(), now, [&](const WitnessLink& link) {
     return link.answer.peer_bid && is_better_connected(*link.answer.peer_bid, connectivity_);
   });

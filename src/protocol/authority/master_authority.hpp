@@ -8,6 +8,7 @@
 #include "protocol/authority/peer_grant_store.hpp"
 #include "protocol/authority/peer_granter.hpp"
 #include "protocol/authority/proof_store.hpp"
+#include "protocol/authority/stall_share_estimator.hpp"
 #include "protocol/authority/tail_estimator.hpp"
 
 namespace wabp {
@@ -180,6 +181,7 @@ class MasterAuthority {
   /// Of the rises of the round trip to a quorum, and of this master's lateness in sending its bids.
   TailEstimator round_trip_tail_;
   TailEstimator stall_tail_;
+  StallShareEstimator stall_share_;
   Duration requested_timeout_{};
   Connectivity connectivity_;
   ClockUncertainty clock_uncertainty_;

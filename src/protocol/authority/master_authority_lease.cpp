@@ -24,9 +24,11 @@ void MasterAuthority::record_round_trip(Timestamp received_at) {
 }
 
 void MasterAuthority::record_stall(Timestamp now) {
+  const Duration stall = now - timers_.bid_sent_at - get_idle_bid_interval(area_.authority);
+  stall_share_.add_sample(timers_.bid_sent_at == Timestamp{} ? Duration{} : stall, now);
   // A quiet standby serves the holder's stalls in time, but only under a short lease.
   if (is_bidding_ && (!was_replaceable_holder_ || get_delay_tail() > kNoisyTail)) {
-    stall_tail_.add_sample(now - timers_.bid_sent_at - get_idle_bid_interval(area_.authority), now);
+    stall_tail_.add_sample(stall, now);
   }
 }
 

@@ -260,6 +260,49 @@ TEST_F(Handover, HolderCutFromASubstationAndFromItsPeerHandsOver) {
   EXPECT_EQ(count_handovers(), 1);
 }
 
+/// The leases of both masters are long, so no stall moves authority by itself.
+class StallingMasters : public AreaFixture {
+ protected:
+  void SetUp() override {
+    AreaFixture::SetUp();
+    for (int round = 0; round < 8; ++round) {
+      area.pause_node(kPrimary, 10ms);
+      area.pause_node(kSecondary, 10ms);
+      area.run_for(100ms);
+    }
+    area.run_for(3s);
+    ASSERT_EQ(area.find_holder(), kPrimary);
+    initial_handover_count = count_handovers();
+  }
+
+  /// Stalls each of `masters` for a fifth of three seconds.
+  void stall_masters(const NodeIndexes& masters) {
+    for (int round = 0; round < 100; ++round) {
+      for (const std::size_t master : masters) {
+        area.pause_node(master, 6ms);
+      }
+      area.run_for(30ms);
+    }
+  }
+
+  std::size_t initial_handover_count = 0;
+};
+
+TEST_F(StallingMasters, HolderHandsOverOnceToAQuieterPeer) {
+  stall_masters({kPrimary});
+  area.run_for(3s);
+  EXPECT_EQ(area.find_holder(), kSecondary);
+  EXPECT_EQ(get_last_start().cause, HandoverCause::planned);
+  EXPECT_EQ(count_handovers(), initial_handover_count + 1);
+}
+
+TEST_F(StallingMasters, HolderKeepsAuthorityBesideAnEquallyNoisyOrASlowerPeer) {
+  stall_masters({kPrimary, kSecondary});
+  set_node_paths(kSecondary, {5ms});
+  stall_masters({kPrimary});
+  EXPECT_EQ(count_handovers(), initial_handover_count);
+}
+
 TEST_F(Handover, CommandsInFlightDeferAHandoverForALimitedTime) {
   area.set_both_directions({kPrimary}, {kTarget}, kCutPath);
   MasterAuthority& holder = area.get_master(kPrimary);
