@@ -15,13 +15,14 @@ constexpr std::chrono::duration<double> kTailHalfLife = 60s;
 
 void TailEstimator::add_sample(Duration value, Timestamp now) {
   for (Episode& episode : episodes_) {
-    if (std::chrono::abs(now - episode.started_at) > kEpisodeLifetime) {
+    if (std::chrono::abs(now - episode.peak_at) > kEpisodeLifetime) {
       episode = {};
     }
   }
-  Episode& latest = *std::ranges::max_element(episodes_, {}, &Episode::started_at);
-  if (now < latest.started_at + kEpisodeLength) {
-    latest.peak = std::max(latest.peak, value);
+  Episode& latest = *std::ranges::max_element(episodes_, {}, &Episode::peak_at);
+  if (now < latest.peak_at + kEpisodeLength) {
+    // An episode that a small sample has opened must not end amid a spike, which would then count twice.
+    latest = value > latest.peak ? Episode{value, now} : latest;
   } else if (Episode& smallest = *std::ranges::min_element(episodes_, {}, &Episode::peak); value > smallest.peak) {
     smallest = {value, now};
   }

@@ -10,7 +10,7 @@ namespace wabp {
 /// each minute. Rarer episodes are failures, which call for a fast handover; see journal/adaptive-leases.md.
 class TailEstimator {
  public:
-  /// Samples within 50 ms of an episode's first belong to that episode.
+  /// Samples within 50 ms after an episode's largest belong to that episode.
   void add_sample(Duration value, Timestamp now);
   /// Call it at least once a second.
   void apply_decay(Timestamp now);
@@ -19,7 +19,7 @@ class TailEstimator {
  private:
   struct Episode {
     Duration peak{};
-    Timestamp started_at;
+    Timestamp peak_at;
   };
 
   /// The largest ones of the last second.

@@ -33,6 +33,15 @@ TEST_F(TailEstimatorTest, IgnoresRareEpisodesAndCountsABurstOnce) {
   EXPECT_EQ(estimator.get_tail(), 0ms);
 }
 
+TEST_F(TailEstimatorTest, CountsASpikeOnceAmidJitter) {
+  for (int index = 0; index < 2; ++index) {
+    add_samples({100us}, 300ms);
+    add_samples({6ms}, 45ms);
+    add_samples({6ms}, 10ms);
+  }
+  EXPECT_EQ(estimator.get_tail(), 0ms);
+}
+
 TEST_F(TailEstimatorTest, HalvesInEachMinuteAndSurvivesAClockStep) {
   estimator.apply_decay(now);
   add_samples({8ms, 8ms, 8ms, 8ms}, 100ms);
