@@ -109,6 +109,36 @@ An idle holder of 120 substations receives 14,360 datagrams a second instead of 
 Varints and differences shrink an answer to the holder from 98 bytes to under 50. The aim of 24 needs state between messages, for the witness set, the epoch and the peer's figures. The recorder and the audit decode each datagram alone, and
 that would save only about 1 Mbit/s more (calculated).
 
+## A spike that counted twice
+
+With host pauses beside a slow standby, 23 of 914 eligible faults were late, and none with 0.6.0. In 5 of 20 runs, two route changes within a second had raised the lease to 15 ms. Jitter opens episodes at arbitrary times, and a spike that straddled the end of one filled two.
+An episode now ends 50 ms after its largest sample.
+
+| 20 runs from seed 61000000, and the noisy model with 12 substations and seeds 100 to 107 | Eligible faults late: pause; isolation | Noisy model: missed; handovers |
+|---|---|---|
+| 0.6.0 | 0; 0 | 202; 1,259 |
+| Before | 23; 7 | 154; 153 |
+| **From the largest sample** | 0; 0 | 157; 212 |
+| The same with three episodes instead of four | 14; 0 | 182; 168 |
+
+The double counts had also lengthened the leases under real noise, so the fix costs handovers there, but no faults.
+
+Every class afterwards, with `WABP_FAILURE_SCOPE=host` and `--substations 10 24 --one-core-percent 0 --runs 20 --seed 61000000`: 1,000 faults each, and about 2,000 in `storm`. The cells are missed faults, and the p99 latency in ms.
+Every eligible fault was on time in both versions.
+
+| Class | 0.6.0 | Now |
+|---|---|---|
+| `storm` | 0; 9.12 | 0; 9.20 |
+| `holder_crash` | 0; 14.09 | 0; 14.01 |
+| `holder_pause` | 0; 14.10 | 0; 14.08 |
+| `holder_isolation` | 0; 14.11 | 0; 13.98 |
+| `holder_crash_slow_standby` | 32; miss | 34; miss |
+| `holder_pause_slow_standby` | 40; miss | 41; miss |
+| `holder_isolation_slow_standby` | 47; miss | 44; miss |
+| `standby_crash` | 0; 9.17 | 0; 9.17 |
+| `masters_cut` | 0; 9.15 | 0; 9.12 |
+| `end_cut` | 0; 13.31 | 0; 13.22 |
+
 ## The model check
 
 `spec/grants.pml -DMAX_GRANT_LENGTH=4` lets the length change in each round: 6.2 million states with three failures, and no violation. Exclusion fails if a shorter lease may shorten a grant (`SKIP_MONOTONIC_END`),

@@ -153,10 +153,9 @@ Commit 5fa1c99. Every run was valid.
 | Pauses, seed 546 | 29 | 7.4% | 2.5% | 35 | 0 | 0 |
 | 0.6.0 | 18 | 7.5% | | | | 0 |
 
-The violation is a gap of 108 ms in the history of s0029 at 33.87 s, about a second after 82 outages. It is not traced.
+The violation is a gap of 108 ms in the history of s0029 at 33.87 s, about a second after 82 outages. Its [cause](bugs/needless-gap-beside-a-restarting-standby.md#if-picked-up-frames-are-lost-too) is fixed.
 
-**Pauses are worse than with 0.6.0,** which is not traced either. A long lease waits out a stall that the watchdog does not revoke. The watchdog revokes at most once a second, and the scenario pauses the holder about that often, so some pauses probably met that limit.
-The watchdog's sleep and its longer lease are also new, and were not tried apart.
+**Pauses are worse than with 0.6.0.** [The watchdog's entry](watchdog-on-noisy-machines.md) has the trace and the changes since.
 
 One storm of 75 s with real failures had no violation and no unsaved decision. It missed 12.7% of 1,500 faults, beside 9.7% of the probe pairs.
 

@@ -11,6 +11,26 @@ A heartbeat's quiet interval bridges lost frames, but began only at the close of
 
 **Measured.** 3 of the 60 runs still fail: 8000007, 8000041 and 8000059, with gaps of 5, 40 and 4 ms.
 
-**Open.** If picked-up frames are lost too, no log covers them, so the gap must be shown. Not tried: sending them again. The checker is unchanged.
+**Tests.** `HistoryClock.HolderCoversABriefLossOfFramesWhileItsStandbyRestarts`.
 
-**Tests.** `HistoryClock.HolderCoversABriefLossOfFramesWhileItsStandbyRestarts`. Expected to fail: `HistoryClock.PickupThatOnlyACrashedStandbyReceivedIsAGap`.
+## If picked-up frames are lost too
+
+**Found again** on 32 machines, with kills and seed 547: a gap of 108 ms for s0029 at 33.87 s. The primary's host was stalled for about a third of that time, and lost that substation's frames; its log refuses three of its zones as `missing_frames`.
+The standby had started 0.4 s earlier and was killed 0.6 s later, before it logged any coverage of s0029. The substation logged none either, as it does once a master has confirmed a pickup. The gap was true to the logs. The checker cannot see a real loss that short, but it was right that a node could have covered the time.
+
+**Cause.** A confirmation did not say whether the master had anything to report, so each one ended the substation's own coverage. Nearly all are for faults elsewhere.
+
+**Fix.** `MasterHeartbeat::no_report_from` says from when the master has no report that the substation's log lacks. A confirmed pickup after that stays in the substation's own interval. The substation logs that interval once either master has missed frames and a pickup has followed.
+
+| Rejected on paper | Why |
+|---|---|
+| Confirm only after the coverage is on disk | A crash before that turns the gap into refusals of healthy zones |
+| Log coverage at once when the peer has lost frames | It still waits 250 ms for the frames to settle |
+| Exempt such gaps in the checker | The gap would stay |
+
+**Measured.** In `standby_crash`, 20 runs from seed 61000000 have no gap; 0.6.0 has two. The three seeds above pass too. The run on real machines cannot be repeated.
+
+**What remains.** If the crashed master had refused a zone of that substation in the last second, or commanded one without its acceptance, only its log can cover that time, and the gap is right.
+The checker still reports it if the other master lost the frames by chance, and not by an injected cut.
+
+**Tests.** `HistoryClock.PickupThatOnlyACrashedStandbyReceivedIsNoGap`, which was expected to fail; the mutant `report_ends_own_coverage`.
