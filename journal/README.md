@@ -32,6 +32,7 @@ Start with [the main job and its target](main-job-and-target.md), [handover](han
 - [witness-replacement](witness-replacement.md): Leases on the witness set, with a joint quorum during a change, replace even all five witnesses without a disk or an operator.
 - [duplicate-processes](duplicate-processes.md): A process that receives nothing says so in its sequence number, and receivers prefer the other one.
 - [watchdog-of-a-replaced-process](watchdog-of-a-replaced-process.md): A peer grant starts at most 15 ms after its process last received, which closes three ways to two holders that Spin found.
+- [watchdog-on-noisy-machines](watchdog-on-noisy-machines.md): A burst of grants, a rate limit and a long threshold lost paused decisions; the fixes cut the misses from 69 to 27 of 123 in a model. Also the handover to a quieter master.
 
 ## The fault rule
 
@@ -157,6 +158,7 @@ Start with [the main job and its target](main-job-and-target.md), [handover](han
 - [testbed-instruments](testbed-instruments.md): Simulated CTs got two cores and a magnetizing curve, which exposed healthy trips of the one-core rule.
 - [simulating-stations](simulating-stations.md): Closed switches are large admittances, and the checker derives breakers from the plant's graph instead of the plan.
 - [transient-test](transient-test.md): Waveforms from ngspice test the rule on independent physics. A second network found 19 healthy trips that the first had not.
+- [run-time-invariants](run-time-invariants.md): All seven planted defects fire an invariant, and the checker missed three of them. The checks take 0.02% of the instructions.
 
 ## Real processes and machines
 
