@@ -62,7 +62,7 @@ class LoadShedder {
  private:
   /// A master evaluates the backlog of a pause within this time.
   static constexpr Duration kCatchUpTimeout = 250ms;
-  static constexpr Duration kMaxDelayForCompleteFrames = 4ms;
+  static constexpr Duration kMaxDelayForCompleteFrames = 2ms;
   /// From the end of an overload until the first link returns to complete frames, and from then until the last does.
   static constexpr Duration kMinSparseTime = 200ms;
   static constexpr Duration kRampTime = 1s;

@@ -15,6 +15,8 @@ constexpr Duration kRepeatTimePerByte = 40us;
 constexpr int kMaxRepeatBurstSize = 8000;
 /// Paced records are sent at multiples of this many ticks, so those of a line's ends wait for the same tick.
 constexpr std::int64_t kPacingTickCount = 2;
+/// The same while both masters are overloaded, which then applies to urgent records too, unless one is critical.
+constexpr std::int64_t kOverloadPacingTickCount = 4;
 /// The bytes of urgent frames in one period, about those of two line ends. With their copies and the far ends' records,
 /// more can fill a link of 10 Mbit/s, which then drops the periodic frames. See journal/sparse-frames.md.
 constexpr std::size_t kMaxUncongestedUrgentSize = 2500;
@@ -80,7 +82,7 @@ void FrameSender::on_tick(Tick tick, Epoch epoch, Timestamp now) {
     const std::int64_t tick_number = tick.time_since_epoch().count();
     if ((tick_number + to_underlying(station_.config.id)) % period_ms == 0) {
       due_priority_ = Priority::periodic;
-    } else if (tick_number % kPacingTickCount == 0) {
+    } else if (tick_number % (is_area_overloaded() ? kOverloadPacingTickCount : kPacingTickCount) == 0) {
       due_priority_ = std::min(due_priority_, Priority::paced);
     }
   } else if (idle_tick + idle_delay_ == tick && !station_.history.find_records(idle_tick).empty()) {
@@ -155,7 +157,8 @@ void FrameSender::raise_zone_priority(const LocalZone& zone, Tick tick, std::spa
 
 void FrameSender::send_due_frames(Timestamp now) {
   const Priority due_priority = std::exchange(due_priority_, Priority::immediate);
-  if (first_queued_tick_ == Tick::max()) {
+  if (first_queued_tick_ == Tick::max() ||
+      (is_area_overloaded() && !is_critical_ && due_priority == Priority::immediate)) {
     return;
   }
   send_records(Priority::immediate, now);
@@ -341,7 +344,8 @@ void FrameSender::send_frame(Priority priority, Timestamp now) {
   }
   urgent_size_ += priority == Priority::immediate ? frame_encoder.get_size() : 0;
   TrafficClass traffic_class = select_traffic_class(priority);
-  for (int count = priority == Priority::immediate && is_critical_ ? kCriticalCopyCount : 1; count > 0; --count) {
+  const bool has_copies = priority == Priority::immediate && is_critical_ && !is_area_overloaded();
+  for (int count = has_copies ? kCriticalCopyCount : 1; count > 0; --count) {
     send_to_destinations(frame_encoder, traffic_class, now);
     // A copy must not delay the next tick's frame.
     traffic_class = TrafficClass::bulk;

@@ -61,6 +61,7 @@ class FrameSender {
     std::array<Tick, 2> last_repeated_ticks{};
   };
 
+  bool is_area_overloaded() const { return sparse_masters_.all(); }
   bool is_open_end(TerminalId terminal) const;
   /// Queues the records from `first_tick` to `last_tick`.
   void queue_records(Tick first_tick, Tick last_tick);

@@ -122,9 +122,9 @@ TEST(LoadShedderTest, RequestsSparseFramesDuringAnOverloadAndEndsThatLinkByLink)
                                  [&](int index) { return shedder.requests_sparse_frames(index, 4, monotonic); });
   };
   const ClockReading clock{Timestamp{1000s}, 10s};
-  shedder.on_timer(clock, clock.time, clock.time - 4ms);
+  shedder.on_timer(clock, clock.time, clock.time - 2ms);
   EXPECT_EQ(count_sparse_links(10s), 0);
-  shedder.on_timer(clock, clock.time, clock.time - 5ms);
+  shedder.on_timer(clock, clock.time, clock.time - 3ms);
   EXPECT_EQ(count_sparse_links(10s + 199ms), 4);
   EXPECT_EQ(count_sparse_links(10s + 600ms), 2);
   EXPECT_EQ(count_sparse_links(10s + 1200ms), 0);

@@ -107,5 +107,30 @@ TEST_F(OverloadTest, OnlyAMasterThatIsBehindGetsSparseFrames) {
   }
 }
 
+/// Returns the number of urgent frames for a fault that is tripped, after the first `overloaded_count` masters have had
+/// a backlog.
+int count_urgent_frames(std::size_t overloaded_count) {
+  AreaHarness harness("[[event]]\nat_ms = 400\naction = 'fault'\n");
+  harness.run_for(300ms);
+  for (const NodeId master : std::span(harness.area.masters).first(overloaded_count)) {
+    harness.get_master(master).on_timer(harness.read_clock(), harness.now - 2500us);
+  }
+  int count = 0;
+  harness.alter_datagram = [&](const std::vector<std::uint8_t>& datagram) {
+    Message message;
+    const Frame* frame = MessageReader(datagram).read_message(message) ? std::get_if<Frame>(&message) : nullptr;
+    count += frame != nullptr && frame->kind == FrameKind::urgent ? 1 : 0;
+  };
+  harness.run_for(200ms);
+  EXPECT_EQ(harness.count_faults_cleared_by(TripOrigin::wabp), 1);
+  return count;
+}
+
+TEST(OverloadPacing, UrgentFramesArePacedOnlyWhileBothMastersAreOverloaded) {
+  const int usual_count = count_urgent_frames(0);
+  EXPECT_EQ(count_urgent_frames(1), usual_count);
+  EXPECT_LT(count_urgent_frames(2), usual_count / 2);
+}
+
 }  // namespace
 }  // namespace wabp
