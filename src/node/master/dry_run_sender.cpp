@@ -122,8 +122,8 @@ void DryRunSender::add_records(const Target& target, bool has_routine_record, Dr
     if ((offset > 0 || !has_routine_record) && !target.zones[remote.target_zone_index].needs_records) {
       continue;
     }
-    if (const auto [tick, tagged] = engine_.find_newest_record(remote.terminal); tagged != nullptr) {
-      run.blocks.push_back({tick, blocks_.get_block(tick, tagged->record)});
+    if (const auto [tick, record] = engine_.find_newest_record(remote.terminal); record != nullptr) {
+      run.blocks.push_back({tick, blocks_.get_block(tick, *record)});
     }
   }
   while (get_encoded_size(run) >= decltype(RelayRequest::datagram)::static_capacity - kHeaderSize - kMacSize) {

@@ -1,5 +1,7 @@
 #include "node/master/trace_recorder.hpp"
 
+#include <bit>
+
 namespace wabp {
 namespace {
 
@@ -12,14 +14,30 @@ constexpr Duration kArrivalTime = 30ms;
 /// Covers the refusal of a window with the longest trip delay.
 constexpr std::chrono::milliseconds kHistoryLength{512};
 
+/// Returns a power of two.
+std::size_t count_history_slots(const std::vector<ZoneConfig>& zones, const TimingSettings& timing) {
+  // From the end of a window until its refusal's trace is logged, during a handover.
+  constexpr Duration kMaxLoggingDelay = 140ms;
+  Duration trip_delay{};
+  for (const ZoneConfig& zone : zones) {
+    trip_delay = std::max(trip_delay, zone.settings.trip_delay);
+  }
+  const Duration length = kPreTriggerTime + trip_delay + timing.window_length + kMaxLoggingDelay;
+  return std::bit_ceil(static_cast<std::size_t>(std::min<Duration>(length, kHistoryLength) / 1ms));
+}
+
 }  // namespace
 
-TraceRecorder::TraceRecorder(const std::vector<ZoneConfig>& zones, LogService& log)
-    : log_(log), terminals_(zones), slots_(terminals_.size() * kHistoryLength.count()), requests_(kMaxRequests) {}
+TraceRecorder::TraceRecorder(const std::vector<ZoneConfig>& zones, const TimingSettings& timing, LogService& log)
+    : log_(log),
+      terminals_(zones),
+      slot_count_(count_history_slots(zones, timing)),
+      slots_(terminals_.size() * slot_count_),
+      requests_(kMaxRequests) {}
 
 TraceRecorder::Slot& TraceRecorder::get_slot(std::uint32_t terminal_index, Tick tick) {
-  constexpr std::size_t kSlotCount = kHistoryLength.count();
-  return slots_[terminal_index * kSlotCount + static_cast<std::size_t>(tick.time_since_epoch().count()) % kSlotCount];
+  return slots_[terminal_index * slot_count_ +
+                (static_cast<std::size_t>(tick.time_since_epoch().count()) & (slot_count_ - 1))];
 }
 
 void TraceRecorder::add_records(NodeId source, Tick tick, std::span<const TaggedRecord> records) {

@@ -13,7 +13,7 @@ inline constexpr Duration kTraceMargin = 16ms;
 /// Keeps the recent currents of an area's terminals, and logs those around each decision and refusal.
 class TraceRecorder {
  public:
-  TraceRecorder(const std::vector<ZoneConfig>& zones, LogService& log);
+  TraceRecorder(const std::vector<ZoneConfig>& zones, const TimingSettings& timing, LogService& log);
 
   /// Ignores the records of a terminal that `source` does not own.
   void add_records(NodeId source, Tick tick, std::span<const TaggedRecord> records);
@@ -38,7 +38,8 @@ class TraceRecorder {
 
   LogService& log_;
   TerminalTable terminals_;
-  /// A ring buffer for each terminal.
+  std::size_t slot_count_;
+  /// A ring buffer of `slot_count_` for each terminal.
   std::vector<Slot> slots_;
   boost::circular_buffer<Request> requests_;
 };

@@ -103,7 +103,7 @@ void DecisionEngine::add_zone(const ZoneConfig& zone, const WindowTracker& track
     if (const Tick previous_tick = store_.get_newest_tick(*index); tick > previous_tick + 1ms) {
       report_gap(*index, previous_tick, tick, tagged.record, received_at);
     }
-    if (store_.add_record(*index, tick, tagged, !source, received_at)) {
+    if (store_.add_record(*index, tick, tagged.record, !source, received_at)) {
       select_zones(*index, tagged.record, tick);
     }
   }
@@ -169,8 +169,8 @@ void DecisionEngine::report_gap(std::uint32_t terminal_index, Tick previous_tick
   if (record.is_usable() || membership.breaker_failure >= zones_.size() || tick > previous_tick + kMaxRestartDuration) {
     return;
   }
-  const TaggedRecord* previous = store_.find_record(terminal_index, previous_tick);
-  if (previous != nullptr && has_lost_failure_timer(previous->record, record, tick - previous_tick)) {
+  const TerminalRecord* previous = store_.find_record(terminal_index, previous_tick);
+  if (previous != nullptr && has_lost_failure_timer(*previous, record, tick - previous_tick)) {
     Zone& zone = zones_[membership.breaker_failure];
     const Window window{zone.config.id, 2, previous_tick + 1ms};
     zone.tracker.add_hidden_candidate({window, RefusalReason::missing_frames, get_substations(zone.config.terminals)},
@@ -274,8 +274,8 @@ bool DecisionEngine::collect_evidence(const Zone& zone, Tick tick, Evidence& evi
   evidence.tick = tick;
   evidence.records.clear();
   for (const std::uint32_t index : zone.terminal_indexes) {
-    if (const TaggedRecord* tagged = store_.find_record(index, tick)) {
-      evidence.records.push_back(*tagged);
+    if (const TerminalRecord* record = store_.find_record(index, tick)) {
+      evidence.records.push_back({*record});
     }
   }
   return evidence.records.size() == zone.terminal_indexes.size();
@@ -415,9 +415,8 @@ bool DecisionEngine::is_closed_only_elsewhere(const Zone& zone, NodeId substatio
       if ((store_.get_substation(index) == substation) != is_local) {
         return false;
       }
-      const TaggedRecord* newest = store_.find_record(index, store_.get_newest_tick(index));
-      return newest != nullptr && newest->record.has_flag(TerminalFlag::breaker_closed) &&
-             !newest->record.end.is_isolated;
+      const TerminalRecord* newest = store_.find_record(index, store_.get_newest_tick(index));
+      return newest != nullptr && newest->has_flag(TerminalFlag::breaker_closed) && !newest->end.is_isolated;
     });
   };
   return is_branch_zone(zone.config) && !has_closed_terminal(true) && has_closed_terminal(false);
@@ -461,8 +460,7 @@ void DecisionEngine::add_bus_candidates(const Zone& branch, const Refusal& cause
 
 const TerminalRecord* DecisionEngine::find_record(TerminalId terminal, Tick tick) const {
   const std::optional<std::uint32_t> index = store_.find_index(terminal);
-  const TaggedRecord* tagged = index ? store_.find_record(*index, tick) : nullptr;
-  return tagged == nullptr ? nullptr : &tagged->record;
+  return index ? store_.find_record(*index, tick) : nullptr;
 }
 
 std::optional<ZoneImpairment> DecisionEngine::get_zone_impairment(std::size_t zone_index, Timestamp now) const {
@@ -509,8 +507,7 @@ StaticVector<const TerminalRecord*, kMaxZoneTerminals> DecisionEngine::find_zone
                                                                                          Tick tick) const {
   StaticVector<const TerminalRecord*, kMaxZoneTerminals> records;
   for (const std::uint32_t index : zone.terminal_indexes) {
-    const TaggedRecord* tagged = store_.find_record(index, tick);
-    records.push_back(tagged == nullptr ? nullptr : &tagged->record);
+    records.push_back(store_.find_record(index, tick));
   }
   return records;
 }

@@ -109,7 +109,7 @@ class DecisionEngine {
   }
 
   /// Returns the terminal's newest tick, and its record or nullptr.
-  std::pair<Tick, const TaggedRecord*> find_newest_record(TerminalId terminal) const {
+  std::pair<Tick, const TerminalRecord*> find_newest_record(TerminalId terminal) const {
     const std::uint32_t index = *store_.find_index(terminal);
     return {store_.get_newest_tick(index), store_.find_record(index, store_.get_newest_tick(index))};
   }

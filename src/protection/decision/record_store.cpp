@@ -29,7 +29,7 @@ bool RecordStore::update_header(std::uint32_t index, Tick tick, State state, Tim
   return std::exchange(header.state, std::max(header.state, state)) < state;
 }
 
-bool RecordStore::add_record(std::uint32_t index, Tick tick, const TaggedRecord& record, bool is_forwarded,
+bool RecordStore::add_record(std::uint32_t index, Tick tick, const TerminalRecord& record, bool is_forwarded,
                              Timestamp received_at) {
   if (!update_header(index, tick, is_forwarded ? State::forwarded : State::from_source, received_at)) {
     return false;
@@ -40,7 +40,7 @@ bool RecordStore::add_record(std::uint32_t index, Tick tick, const TaggedRecord&
   terminal.newest_tick = std::max(terminal.newest_tick, tick);
   if (!is_forwarded) {
     terminal.last_received_at = received_at;
-    terminal.is_degraded = record.record.is_degraded();
+    terminal.is_degraded = record.is_degraded();
   }
   return true;
 }

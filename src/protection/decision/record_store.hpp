@@ -24,7 +24,8 @@ class RecordStore {
   Tick get_newest_tick(std::uint32_t index) const { return terminals_[index].newest_tick; }
 
   /// Returns false for a duplicate. A record from its source replaces a forwarded one, never the reverse.
-  bool add_record(std::uint32_t index, Tick tick, const TaggedRecord& record, bool is_forwarded, Timestamp received_at);
+  bool add_record(std::uint32_t index, Tick tick, const TerminalRecord& record, bool is_forwarded,
+                  Timestamp received_at);
 
   /// Notes the arrival of records that are not stored. `age_mask` is as for prefetch_records().
   void add_skipped_records(std::uint32_t index, Tick tick, std::uint32_t age_mask, Timestamp received_at);
@@ -42,7 +43,7 @@ class RecordStore {
   /// Empties each terminal that has a record after `limit`.
   void discard_records_after(Tick limit);
 
-  const TaggedRecord* find_record(std::uint32_t index, Tick tick) const {
+  const TerminalRecord* find_record(std::uint32_t index, Tick tick) const {
     const std::size_t slot = get_slot_index(index, tick);
     return headers_[slot].tick == tick && headers_[slot].state != State::skipped ? &slots_[slot].record : nullptr;
   }
@@ -73,7 +74,7 @@ class RecordStore {
   };
 
   struct alignas(kCacheLineSize) Slot {
-    TaggedRecord record;
+    TerminalRecord record;
   };
 
   /// Returns false if the tick has that state or a later one already.
