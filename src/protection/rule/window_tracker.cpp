@@ -286,9 +286,12 @@ void WindowTracker::track_fault_state(const RuleResult& result, Tick tick, const
 }
 
 void WindowTracker::track_filled_gap(Tick tick) {
-  if (tick == first_unfilled_tick_ && std::exchange(first_unfilled_tick_, tick + 1ms) == last_long_gap_tick_) {
-    last_long_gap_tick_ = earlier_long_gap_tick_;
-    first_unfilled_tick_ = {};
+  usable_ticks_.add_tick(tick);
+  while (usable_ticks_.contains(first_unfilled_tick_)) {
+    if (std::exchange(first_unfilled_tick_, first_unfilled_tick_ + 1ms) == last_long_gap_tick_) {
+      last_long_gap_tick_ = earlier_long_gap_tick_;
+      first_unfilled_tick_ = {};
+    }
   }
 }
 
@@ -299,6 +302,9 @@ void WindowTracker::on_gap(Tick previous_tick, Tick tick, const TerminalRecord& 
   }
   if (const Tick gap_end = tick - 1ms; gap_end == last_long_gap_tick_) {
     first_unfilled_tick_ = std::min(first_unfilled_tick_, previous_tick + 1ms);
+  } else if (previous_tick == last_long_gap_tick_ + 1ms) {
+    // Sparse frames can overtake the records between them, which then fill all of these gaps.
+    last_long_gap_tick_ = gap_end;
   } else {
     earlier_long_gap_tick_ = std::max(earlier_long_gap_tick_, std::min(last_long_gap_tick_, gap_end));
     first_unfilled_tick_ = gap_end > last_long_gap_tick_ ? previous_tick + 1ms : first_unfilled_tick_;
@@ -425,19 +431,13 @@ bool WindowTracker::may_have_ended_unobserved(Tick tick) const {
 }
 
 void WindowTracker::on_answer(Tick tick, bool may_be_cleared, Timestamp received_at) {
-  if (tick > last_answered_tick_) {
-    answered_ages_ <<= static_cast<std::size_t>((tick - std::exchange(last_answered_tick_, tick)).count());
-  }
-  const auto age = static_cast<std::size_t>((last_answered_tick_ - tick).count());
+  last_answered_tick_ = std::max(last_answered_tick_, tick);
+  answered_ticks_.add_tick(tick);
   answer_candidate(tick, may_be_cleared, received_at);
-  if (age >= answered_ages_.size()) {
-    return;
-  }
-  answered_ages_.set(age);
   // A repeated record can fill the gap that kept the later ticks from answering.
-  for (std::size_t later_age = age; later_age-- > 0;) {
-    if (answered_ages_[later_age]) {
-      answer_candidate(last_answered_tick_ - std::chrono::milliseconds(later_age), true, received_at);
+  for (Tick later = tick + 1ms; later <= last_answered_tick_ && answered_ticks_.contains(tick); later += 1ms) {
+    if (answered_ticks_.contains(later)) {
+      answer_candidate(later, true, received_at);
     }
   }
 }

@@ -5,6 +5,7 @@
 
 #include "protection/rule/fault_rule.hpp"
 #include "protection/rule/interruption_tracker.hpp"
+#include "protection/rule/recent_tick_set.hpp"
 #include "protection/rule/standing_differential.hpp"
 #include "protection/rule/trip_delay_timer.hpp"
 
@@ -161,8 +162,8 @@ class WindowTracker {
   std::int64_t peak_unanswered_current_ = 0;
   Tick last_peak_tick_;
   Tick last_answered_tick_;
-  /// Bit `age` is set if the tick that is `age` before `last_answered_tick_` was answered.
-  std::bitset<64> answered_ages_;
+  RecentTickSet answered_ticks_;
+  RecentTickSet usable_ticks_;
   /// The latest tick that tripped, and the latest at which that fault's current still flowed.
   Tick last_fault_tick_;
   Tick last_uncleared_tick_;
