@@ -45,8 +45,11 @@ void NetworkMonitor::on_datagram(ByteSpan datagram, NetworkIndex network, Timest
   if (delay > command_deadline_ && other.delay <= command_deadline_) {
     return;
   }
-  if (datagram.size() == kMaxDatagramSize || received_at - path.delivered_at > kNetworkTimeout) {
+  if (datagram.size() == kMaxDatagramSize) {
     path.delivered_largest_at = received_at;
+  } else if (received_at - path.delivered_at > kNetworkTimeout) {
+    // A returning path has proved no more than the other. Some peers, such as the masters, send no largest datagram.
+    path.delivered_largest_at = other.delivered_largest_at;
   }
   path.delivered_at = received_at;
 }

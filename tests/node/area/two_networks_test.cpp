@@ -59,6 +59,15 @@ TEST_F(TwoNetworksTest, FailedNetworkRaisesItsAlarmAndLeavesEveryZoneProtected) 
   EXPECT_THAT(list_alarmed_substations(Alarm::network_a_failed), testing::IsEmpty());
 }
 
+TEST_F(TwoNetworksTest, ReturnOfANetworkRaisesNoAlarmOfTheOther) {
+  run_for(16s);
+  impair_copy = [](const Copy& copy) { return copy.network == 0 ? std::nullopt : std::optional(0ms); };
+  run_for(1s);
+  impair_copy = nullptr;
+  run_for(1s);
+  EXPECT_THAT(summarize_status()["alarms"], testing::IsEmpty());
+}
+
 TEST_F(TwoNetworksTest, EachDirectionOfOnePathIsSupervisedForLossAndForDelay) {
   for (const std::optional<Duration> effect : {std::optional<Duration>(), std::optional<Duration>(20ms)}) {
     for (const auto& path : {std::pair(holder, substation), std::pair(substation, holder)}) {
