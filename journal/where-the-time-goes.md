@@ -265,3 +265,7 @@ With `total`, the interlock's misses double, from 160 to 300. There every datagr
 A further gain must come from the interlock, which cannot be weakened without healthy trips on pulses, or from quieter machines.
 
 A stall also leaves the zones beside a fault unobserved, and those are refused: 790 to 3,340 rows for healthy zones in a run, against 60 for 400 faults on 32 machines.
+
+## Failures on 32 machines, after the work on the watchdog
+
+Question: does the [watchdog's change](watchdog-on-noisy-machines.md) end the regression under pauses on real machines, whose noise the simulator only models? And what does the loss of the holder's whole host cost there, beside a crash of its process?
