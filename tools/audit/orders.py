@@ -232,7 +232,9 @@ def may_omit_order(history: History, order: Request) -> bool:
     gaps = [(parse_time(gap["from"]), parse_time(gap["until"])) for gap in history.audit["gaps"]]
     if history.audit["checked_from"]:
         gaps.append((0, parse_time(history.audit["checked_from"])))
-    return (all(history.is_disk_replaced(master, order["started_at"], NEVER) for master in masters)
+    running_masters = [master for master in masters
+                       if not history.is_stopped(master, order["started_at"], order["ended_at"])]
+    return (all(history.is_disk_replaced(master, order["started_at"], NEVER) for master in running_masters)
             and overlaps(gaps, order["started_at"], order["ended_at"]))
 
 
