@@ -33,6 +33,8 @@ MASTER_TARGETS = ["holder", "holder", "standby", "masters"]
 MASTER_NAMES = ["area0-primary", "area0-standby"]
 # Every failure has ended this long before the scenario's end.
 RECOVERY_TIME_MS = 4200
+# A run that is given this many substations has no fewer.
+MIN_FULL_SIZE_COUNT = 60
 TRIP_DELAY_MS = 60
 DEAD_STATION_DELAY_MS = 250
 # These have two networks, mixed stations, and failures of both processes and hosts.
@@ -61,7 +63,8 @@ class ScenarioGenerator:
         else:
             self.area_count = self.choose([1, 2, 2, 3])
             max_size = substation_count // self.area_count + 2
-            self.area_size = self.generator.randint(min(8, max_size), max_size)
+            min_size = max_size - 2 if substation_count >= MIN_FULL_SIZE_COUNT else min(8, max_size)
+            self.area_size = self.generator.randint(min_size, max_size)
         self.area = 0
         self.events: list[dict[str, Any]] = []
 
