@@ -64,7 +64,8 @@ def find_longest_start(history: History) -> int:
 
 
 def print_summary(history: History, mutation_count: int) -> None:
-    print(f"{history.run_directory.parent}: {history.capture.datagram_count} datagrams, {len(history.faults)} faults "
+    print(f"{history.run_directory.parent}: {len(history.node_names)} nodes, "
+          f"{history.capture.datagram_count} datagrams, {len(history.faults)} faults "
           f"{dict(Counter(fault['outcome'] for fault in history.report['faults']))}, "
           f"rows {dict(Counter(row['outcome'] for row in history.final_rows))}, {len(history.executions)} executions, "
           f"{sum(map(len, history.down_spans.values()))} kills, {len(history.report['handovers'])} handovers, "
