@@ -57,8 +57,9 @@ def replace_substations(program: str, run_directory: Path, run: "subprocess.Pope
     successors = []
     for config in sorted(run_directory.glob("nodes/s*/config.toml")):
         wait_for_seconds(REPLACEMENT_INTERVAL_S)
-        successors.append(subprocess.Popen([f"{program}-substation", "--replace", "--config", config],
-                                           stderr=subprocess.DEVNULL))
+        with config.with_name("output.log").open("a") as text_log:
+            successors.append(subprocess.Popen([f"{program}-substation", "--replace", "--config", config],
+                                               stderr=text_log))
     run.wait()
     running_count = sum(successor.poll() is None for successor in successors)
     for successor in successors:

@@ -16,6 +16,8 @@ from .timeline import NEVER
 from .violations import KeyedViolations, deduplicate_violations
 
 FINAL_OUTCOMES = ("on_time", "late", "inhibited")
+# The substation accepted the command, but did not send every trip signal in time.
+INCOMPLETE_REASONS = ("interrupted", "trip_output_failed")
 
 Row = dict[str, Any]
 
@@ -76,7 +78,8 @@ def find_row_errors(history: History, answer: Request, row: Row, executions: dic
             yield f"lists an execution at {name} that did not take place"
     if row["outcome"] == "on_time" and (set(row["executed_substations"]) != targets or not 0 <= latency <= DEADLINE):
         yield f"has the latency {row['latency_ms']} ms and the executions {row['executed_substations']}"
-    if row["outcome"] == "late" and executions.get(window, set()).issuperset(row["missing_substations"]):
+    if (row["outcome"] == "late" and row["reason"] not in INCOMPLETE_REASONS
+            and executions.get(window, set()).issuperset(row["missing_substations"])):
         yield f"names {row['missing_substations']} as missing, which executed"
     if (is_final_refusal(row) and not is_partial_row(history, answer, window)
             and (period := find_refused_period(history, window))):
