@@ -57,7 +57,10 @@ def must_list_saved_decision(history: History, answer: Request, window: Window) 
     masters = history.get_masters(window)
     lost_count = count_lost_copies(history, window, answer["ended_at"] + RESTART_TIME)
     is_lost = lost_count == 2 and (history.is_random or history.were_both_disks_replaced(masters, window.start))
-    return (history.get_window_area(window) in history.get_queried_areas(answer) and not is_lost
+    # Either area of a moving zone can have saved it.
+    areas = history.get_zone_areas(window.zone) if history.is_moving(window.zone, window.start, window.start) else {
+        history.get_window_area(window)}
+    return (areas.issubset(history.get_queried_areas(answer)) and not is_lost
             and (answer["logs_merged"] or not (lost_count or answer["errors"])))
 
 
