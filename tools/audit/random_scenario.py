@@ -130,6 +130,14 @@ class ScenarioGenerator:
             self.add_event(at_ms, "clock_drift", target=self.draw_target(), duration_ms=length_ms,
                            drift_ppm=self.choose([-500, -50, 50, 500]))
 
+    def add_dc_loss(self, at_ms: float, length_ms: int) -> None:
+        """Skips one that overlaps another: the first to end would restart a station whose breakers still fail."""
+        if not any(event["action"] == "dc_loss" and -length_ms <= at_ms - event["at_ms"] <= event["duration_ms"]
+                   for event in self.events):
+            name = f"fault{len(self.events)}"
+            self.add_event(at_ms, "dc_loss", target=f"terminal:{name}", duration_ms=length_ms)
+            self.add_event(at_ms + self.generator.uniform(0, min(length_ms, 800)), "fault", name=name)
+
     def add_failure(self, kind: str) -> None:
         at_ms = int(self.generator.uniform(300, self.duration_ms - 5500))
         length_ms = int(min(self.choose([30, 100, 300, 700, 1500, 3000, 5000]) * self.generator.uniform(0.7, 1.3),
@@ -157,9 +165,7 @@ class ScenarioGenerator:
             # Only one network fails in a run, so that these events isolate no node.
             self.add_event(at_ms, kind, network=self.seed // 2 % 2, duration_ms=length_ms)
         elif kind == "dc_loss":
-            name = f"fault{len(self.events)}"
-            self.add_event(at_ms, kind, target=f"terminal:{name}", duration_ms=length_ms)
-            self.add_event(at_ms + self.generator.uniform(0, min(length_ms, 800)), "fault", name=name)
+            self.add_dc_loss(at_ms, length_ms)
         elif kind == "trip_input":
             name = f"fault{len(self.events)}"
             self.add_event(at_ms, "instrument_failure", kind=self.choose(["trip_input_stuck", "trip_input_lost"]),
