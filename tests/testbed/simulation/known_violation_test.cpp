@@ -2,6 +2,7 @@
 
 #include "support/expected_failure.hpp"
 #include "testbed/campaign/campaign.hpp"
+#include "testbed/simulation/simulated_run.hpp"
 
 namespace wabp {
 namespace {
@@ -11,6 +12,24 @@ TEST(KnownViolations, OneCoreBusHasNoRefusalLongAfterTheTripOfItsLine) {
       {.failure_class = FailureClass::backup_duty, .area_sizes = std::array{5, 8}, .one_core_percent = 100}, 850195);
   expect_known_failure("a one-core bus can be refused for 0.4 s after the trip of its line",
                        [&] { EXPECT_THAT(run.failures, testing::IsEmpty()); });
+}
+
+TEST(KnownViolations, RecloseAfterADeadTimeOf20MsHasItsOwnTripDelay) {
+  const std::string text = R"(
+duration_ms = 15000
+grid.substations = 6
+network.delay_ms = [2, 9]
+protection.trip_delay_ms = 60
+event = [{at_ms = 500, action = "fault", reclose_after_ms = 20, permanent = true, repeat = 20, every_ms = 701}]
+)";
+  // About one reclose in 40 trips early.
+  Report report;
+  for (int seed = 2; seed <= 6 && report.violations.empty(); ++seed) {
+    const Scenario scenario = parse_scenario("seed = " + std::to_string(seed) + text, "short_dead_time.toml");
+    report = check_run(simulate_scenario(scenario, make_plan(scenario)).record);
+  }
+  expect_known_failure("a reclose after a very short dead time can trip before its delay",
+                       [&] { EXPECT_THAT(report.violations, testing::IsEmpty()); });
 }
 
 }  // namespace
