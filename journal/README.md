@@ -113,8 +113,8 @@ Start with [the main job and its target](main-job-and-target.md), [handover](han
 - [block-codec-speed](block-codec-speed.md): Decoding became three times as fast, and rounding to 0.002 pu saved 18% of the bytes.
 - [urgent-records](urgent-records.md): A distance element and the ends' own differential select the urgent records: 22,100 datagrams and 68 Mbit a second.
 - [ingest-profile](ingest-profile.md): A receive ring nearly halved the cost of a frame, and seven small changes gained 13%. The ring was later removed.
-- [master-load](master-load.md): Priorities and skipped ticks keep a busy master's deadlines. One thread does not carry 360 substations with 200 faults a second.
-- [sparse-frames](sparse-frames.md): A stream keeps 60 ticks a second through congestion and overload, which ends the refusals of healthy zones there.
+- [master-load](master-load.md): Priorities and skipped ticks keep a busy master's deadlines.
+- [sparse-frames](sparse-frames.md): A stream keeps 60 ticks a second through congestion and overload, which nearly ends the refusals of healthy zones there. One thread carries 360 substations with 200 faults a second, 99% on time.
 - [two-networks](two-networks.md): Every datagram takes both networks. Duplicating only the urgent ones failed during a cut.
 - [cost-of-a-tick](cost-of-a-tick.md): A quarter fewer instructions saved a tenth of a substation's time. The aim of 1.7 cores for an idle area was missed.
 - [substation-memory](substation-memory.md): A static C++ runtime and smaller buffers reached 7.2 MB. Later features raised the largest substation over 10 MB, against a budget of 8.

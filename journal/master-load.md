@@ -1,5 +1,7 @@
 # A master's load
 
+[Sparse frames](sparse-frames.md) later replaced the last level of thinning, and took up the open cases below.
+
 ## Problem
 
 With record blocks, a storm of 400 faults in 20 s on 120 substations caused 13 to 46 needless handovers, and both masters fell 9 to 18 ms
