@@ -60,7 +60,11 @@ The voltage was a wrong guess in part: a blown VT fuse reads a steady 0, and hid
 
 **Cost.** If the far end of a faulted line opens by itself after 50 to 100 ms, the stage trips as many faults (154 of 180), about 85 ms later: those that it ends last 360 to 420 ms instead of 298 to 318.
 
-**What no rule can tell.** Two overlapping faults at the same electrical point, such as on a bus and just behind one of its feeders, give the currents of one lasting fault.
+**Fresh seeds.** None of 2,000 silent episodes (seeds from 900000) tripped, nor any of 1,200 pairs on the ring example, 60% of them beside a failed VT or core. Before the last rule on VTs,
+586 of 600 faults at dead stations (from 890000) had every far end open within 350 ms.
+
+**What no rule can tell.** Two overlapping faults at the same electrical point, such as on both busbars of a breaker-and-a-half station, give the currents of one lasting fault.
+The stage then trips the cut-off station, which `KnownViolations` shows.
 
 ## Results
 

@@ -50,6 +50,10 @@ The timer took the first tick that was not healthy for the fault's start, and th
 On 300 campaign runs (14,659 faults) the rules for masked ends and earlier mismatches, in their first form, turned 3 trips and 37 clearances into refusals.
 A single-pole clearing during another fault on that phase stays `refused`: a closed pole without voltage has no current either.
 
+With a delay of 100 ms and faults 450 ms apart, all 917 that main protection cleared read `cleared_by_main`, and the other 83 were tripped on time. A loss of 0.1% added 10 `missing_frames` rows.
+
+**Open.** In `backup_duty` seed 910157, a transformer's fault of 29 ohm that lasted 68 ms, during two others, has no row. It was not traced.
+
 ## Two faults found on the way
 
 - After a reclose, a reference from the first fault made the same current no change. An end with a disconnector then latched "not coupled", and refused the reclose. An open terminal now drops its old references.
