@@ -491,6 +491,9 @@ bool DecisionEngine::is_complete(const Zone& zone, Tick tick) const {
 }
 
 std::optional<Tick> DecisionEngine::find_complete_tick(const Zone& zone) const {
+  if (zone.terminal_indexes.empty()) {
+    return std::nullopt;
+  }
   Tick newest_tick = Tick::max();
   for (const std::uint32_t index : zone.terminal_indexes) {
     newest_tick = std::min(newest_tick, store_.get_newest_tick(index));
