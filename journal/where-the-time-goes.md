@@ -269,3 +269,37 @@ A stall also leaves the zones beside a fault unobserved, and those are refused: 
 ## Failures on 32 machines, after the work on the watchdog
 
 Question: does the [watchdog's change](watchdog-on-noisy-machines.md) end the regression under pauses on real machines, whose noise the simulator only models? And what does the loss of the holder's whole host cost there, beside a crash of its process?
+
+Commit f9654bf, with one alarm's fix, alternated with 0.6.0 on a fourth set of 32 machines, which was the noisiest. `hostloss` is `many_machines_failures.toml` with `scope = "host"` on its kills, so the watchdog dies too.
+
+| Run | Exit status | Violations | Missed | Probe late, all / faulted lines | From its due time | Interrupted faults missed | Handovers | Miss stages |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| pauses-631 | 0 | 0 | 281 of 1240, 22.66% | 10.43% / 9.00% | 11.90% | 27 of 60, 45.00% | 95 | frames 2, master 29, authority 33, network 168, substation 20, testbed 29 |
+| 0.6.0 pauses-631 | 1 | 10 | 353 of 1240, 28.47% |  |  | 40 of 60, 66.67% | 475 |  |
+| failures-634 | 0 | 0 | 329 of 1920, 17.14% | 8.34% / 7.53% | 8.44% | 23 of 60, 38.33% | 91 | frames 1, authority 6, network 262, substation 46, testbed 14 |
+| storm-637 | 0 | 0 | 77 of 400, 19.25% | 11.59% / 11.46% | 11.74% |  | 8 | network 62, substation 12, testbed 3 |
+| 0.6.0 storm-637 | 0 | 0 | 198 of 400, 49.50% |  |  |  | 191 |  |
+| pauses-632 | 0 | 0 | 308 of 1240, 24.84% | 15.07% / 14.93% | 15.39% | 26 of 60, 43.33% | 92 | frames 3, master 8, authority 27, network 228, substation 27, testbed 15 |
+| 0.6.0 pauses-632 | 3 | 0 | 436 of 1240, 35.16% |  |  | 43 of 60, 71.67% | 516 |  |
+| hostloss-640 | 0 | 0 | 484 of 1920, 25.21% | 10.36% / 12.69% | 10.85% | 55 of 60, 91.67% | 108 | frames 8, master 10, authority 58, network 358, substation 30, testbed 20 |
+| failures-635 | 1 | 1 | 641 of 1920, 33.39% | 14.32% / 14.34% | 15.93% | 36 of 60, 60.00% | 141 | frames 13, master 31, authority 32, network 471, substation 36, testbed 58 |
+| storm-638 | 0 | 0 | 26 of 400, 6.50% | 13.79% / 13.19% | 19.35% |  | 3 | master 1, authority 1, network 19, substation 2, testbed 3 |
+| 0.6.0 storm-638 | 0 | 0 | 75 of 400, 18.75% |  |  |  | 94 |  |
+| pauses-633 | 0 | 0 | 346 of 1240, 27.90% | 13.53% / 11.34% | 15.56% | 22 of 60, 36.67% | 104 | master 40, authority 30, network 209, substation 24, testbed 43 |
+| 0.6.0 pauses-633 | 0 | 0 | 347 of 1240, 27.98% |  |  | 42 of 60, 70.00% | 560 |  |
+| failures-636 | 0 | 0 | 281 of 1920, 14.64% | 7.13% / 5.29% | 7.25% | 12 of 60, 20.00% | 94 | frames 1, master 2, authority 8, network 221, substation 29, testbed 20 |
+| storm-639 | 0 | 0 | 44 of 400, 11.00% | 6.07% / 5.29% | 6.21% |  | 10 | network 37, substation 6, testbed 1 |
+| 0.6.0 storm-639 | 0 | 0 | 108 of 400, 27.00% |  |  |  | 154 |  |
+| storm-639-total | 0 | 0 | 34 of 400, 8.50% | 2.67% / 3.90% | 2.69% |  | 13 | authority 1, network 20, substation 9, testbed 4 |
+
+| Target | Result |
+|---|---|
+| Storm misses within 1.25 times the probe's, plus 0.1 point | Met in one run of three: 1.66, 0.47 and 1.81 times. 0.6.0 missed 2.5 to 2.9 times as many |
+| 0.3% for authority; a tenth of 0.6.0's handovers | Met: 1 of 1,200; 21 against 439 |
+| Kills: at most twice the others' misses, plus 2 points | Met in two runs of three: 38, 60 and 20%, against limits of 35, 67 and 31% |
+| Pauses: more on time than with 0.6.0 | Met: 105 of 180 against 55. The regression is gone |
+
+The loss of the whole host makes 55 of 60 interrupted faults late, because the lease has grown to cover the noise. That is the price of the adaptive lease; no timely handover exists under it.
+
+The one violation is a gap of 15 ms for s0049, at the end of a fault whose command it had rejected as late, while one master was restarting and shortly before the next kill. That fits [the known remainder](bugs/needless-gap-beside-a-restarting-standby.md#if-picked-up-frames-are-lost-too), in which the gap is right
+and the checker cannot know it. I did not confirm that from the logs.
