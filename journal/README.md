@@ -158,6 +158,7 @@ Start with [the main job and its target](main-job-and-target.md), [handover](han
 - [testbed-instruments](testbed-instruments.md): Simulated CTs got two cores and a magnetizing curve, which exposed healthy trips of the one-core rule.
 - [simulating-stations](simulating-stations.md): Closed switches are large admittances, and the checker derives breakers from the plant's graph instead of the plan.
 - [transient-test](transient-test.md): Waveforms from ngspice test the rule on independent physics. A second network found 19 healthy trips that the first had not.
+- [sweeps-of-the-fault-rule](sweeps-of-the-fault-rule.md): No healthy trip in 10,440 transient cases or 49,653 campaign faults. The goals for the median time, the withheld faults and the size of the code are missed.
 - [run-time-invariants](run-time-invariants.md): All seven planted defects fire an invariant, and the checker missed three of them. The checks take 0.02% of the instructions.
 
 ## Real processes and machines
