@@ -188,3 +188,4 @@ Start with [the main job and its target](main-job-and-target.md), [handover](han
 - [review-of-changed-tests-after-0.6.0](review-of-changed-tests-after-0.6.0.md): Rejected two claims that no design can fix a bug, three rules of the checker and two changed tests.
 - [review-of-remainders-and-changed-tests](review-of-remainders-and-changed-tests.md): Rejected four more such claims, which were then fixed, and three changes of tests.
 - [review-of-backup-duty-and-load-changes](review-of-backup-duty-and-load-changes.md): Found two healthy trips: from one stuck trip input, and from the dead-station stage after two faults.
+- [release-0.7.0](release-0.7.0.md): Against 0.6.0 and the first version, a storm has a quarter of the traffic, and no shorter latency. Data of 0.4.0 to 0.6.0 opens, and an upgrade interrupts protection for about 1 s.
