@@ -69,7 +69,7 @@ So the id of a refusal can change with an upgrade, but not that of a decision.
 The 8 substations of `examples/small-grid` replayed COMTRADE records with a fault on L1 every 400 ms. The old release had tripped L3, and had blocks of L1 and of one breaker. All ten processes shared one core, in a network namespace.
 They were stopped, and started with the programs of 0.7.0 on the same files.
 
-In all nine runs, both blocks stayed, no fault on L1 tripped until 0.7.0 lifted its block, and L1 then tripped. The old decisions and orders were unchanged. A handover, and a restart after planning again, worked.
+In all ten runs, both blocks stayed, no fault on L1 tripped until 0.7.0 lifted its block, and L1 then tripped. The old decisions and orders were unchanged. A handover, and a restart after planning again, worked.
 
 | From | Restart | Time between two timely decisions, s | Status reads `protected` after, s |
 |---|---|---|---|
@@ -81,6 +81,8 @@ In all nine runs, both blocks stayed, no fault on L1 tripped until 0.7.0 lifted 
 
 The first figure is an upper bound with a resolution of 0.4 s, and includes each substation's reading of its record. With one node a second, a zone waits for a master, most witnesses and its own substations,
 and `datagrams_rejected` then stays raised for a minute. The changelog therefore asks for a joint restart.
+
+A tenth run, with an interval of 1.6 s, also took the changelog's last step: `max_frame_hold_ms = 16`, deployed by plain restarts of one node at a time. It raised no mismatch. These areas had no moved zones; `RolloutTest` covers that step on files of 0.6.0.
 
 ## A fresh Debian root
 
