@@ -324,6 +324,17 @@ TEST_F(BreakerMonitorTest, CurrentThatReturnsAtAnUnchangedVoltageBehindAClosedPo
   EXPECT_NE(monitor.get_suspected_failure_start(), std::nullopt);
 }
 
+TEST_F(BreakerMonitorTest, CurrentThatReturnsAtAnUnchangedVoltageWithoutAPositionIsSuspected) {
+  monitor.on_trip(kTripTick, kTripTick, 0b111);
+  for (const auto& [duration, current_pu] : {std::pair(50ms, 10.0), {250ms, 0.0}, {40ms, 10.0}}) {
+    TerminalMeasurement measurement = make_measurement(current_pu);
+    measurement.has_position = false;
+    advance_time(duration, measurement);
+  }
+  expect_known_failure("without a position input, a stuck breaker's returning current can have no stage",
+                       [&] { EXPECT_NE(monitor.get_suspected_failure_start(), std::nullopt); });
+}
+
 TEST_F(BreakerMonitorTest, RecloseOntoAFaultedBusGetsTheWholeTimeout) {
   monitor.on_trip(std::nullopt, kTripTick, 0b111);
   advance_time(50ms, make_measurement(-10));

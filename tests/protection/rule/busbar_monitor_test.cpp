@@ -3,6 +3,7 @@
 
 #include "protection/measurement/busbar_monitor.hpp"
 #include "protection/measurement/station_monitor.hpp"
+#include "support/expected_failure.hpp"
 
 namespace wabp {
 namespace {
@@ -160,6 +161,15 @@ TEST_F(BusbarMonitorTest, RefusesUntilTheReferenceFollowsTheFirstTickOfAnUnrepor
     run_ticks(quiet_tick_count, kLoads);
     EXPECT_EQ(run_first_busbar_fault(), quiet_tick_count > 0);
   }
+}
+
+TEST_F(BusbarMonitorTest, RefusesBesideATieThatClosesAtTheInceptionAndCarriesNoCurrent) {
+  // Bay 0 has twice the coupler's current, so its second selector carries none.
+  run_ticks(100, kLoads);
+  fault_onset = tick;
+  run_ticks(3, {-21, -7, -8, -4, 12});
+  expect_known_failure("a selector that closes as a fault begins can omit the other busbar",
+                       [&] { EXPECT_FALSE(records[0].has_flag(TerminalFlag::bus_faulted)); });
 }
 
 TEST_F(BusbarMonitorTest, TakesNeitherNoiseNorACtErrorForATie) {
