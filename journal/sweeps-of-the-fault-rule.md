@@ -50,3 +50,5 @@ Case 9809633 counts as unreported, on both commits, only because a case ends at 
 - `make demo` had 20 of 20 faults on time.
 - A storm of 40 faults in 24 substations over Sampled Values, on four cores of a busy host, tripped no healthy element. Under `wabp-clock` all 40 were on time. Without it, 26 were, 11 were late and 3 refused, beside 464 host stalls of up to 54 ms.
 - The three real faults trip only their lines, with one core and with two.
+
+Both runs with a late start of the deadline, `mixed` 6200261 and `staggered_steps` 6400116, pass on 2fad14a. That commit has further changes to the record store and to the frames, which also shift the random losses, so it is not known whether the cause is gone. The limit stays listed, and has no test.
