@@ -303,3 +303,5 @@ The loss of the whole host makes 55 of 60 interrupted faults late, because the l
 
 The one violation is a gap of 15 ms for s0049, at the end of a fault whose command it had rejected as late, while one master was restarting and shortly before the next kill. That fits [the known remainder](bugs/needless-gap-beside-a-restarting-standby.md#if-picked-up-frames-are-lost-too), in which the gap is right
 and the checker cannot know it. I did not confirm that from the logs.
+
+The four clusters of these last sections took 98, 6, 242 and 23 core-hours.
