@@ -7,7 +7,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   GoosePositionSource source(
       make_test_station(),
       {{.terminal = "line", .gocb_ref = "bay", .quality_index = 1}, {.terminal = "feeder", .gocb_ref = "bay"}}, nullptr,
-      {{.terminal = "line", .gocb_ref = "bay"}});
+      {{.terminal = "line", .gocb_ref = "bay"}, {.terminal = "line", .gocb_ref = "bay", .entry_index = 1}});
   static Timestamp now{1'700'000'000s};
   now += 1ms;
   source.on_frame({data, size}, now);
