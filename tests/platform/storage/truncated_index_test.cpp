@@ -29,7 +29,8 @@ class TruncatedFile : public ThreadedLog {
 TEST_F(TruncatedFile, EndsNoRunningNode) {
   EXPECT_EQ(run_with_truncation("log.sqlite-wal"), 0);
   const int wait_status = run_with_truncation("log.sqlite-shm");
-  expect_known_failure("truncating log.sqlite-shm ends a running node", [&] { EXPECT_EQ(wait_status, 0); });
+  EXPECT_THAT(wait_status, has_known_bug("truncating log.sqlite-shm ends a running node", 0,
+                                         testing::Truly(testing::KilledBySignal(SIGBUS))));
 }
 
 }  // namespace

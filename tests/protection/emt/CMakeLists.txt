@@ -19,14 +19,16 @@ wabp_add_emt_test(tool ${CMAKE_COMMAND} -E env PYTHONPATH=${PROJECT_SOURCE_DIR}/
 # faults alone, so the regression cases of seeds from 9000 are left out.
 wabp_add_emt_test(one_core ${emt_run} judge ${PROJECT_BINARY_DIR} ${case_directory} --cores 1
                   --match "^(?!.*-9[0-9][0-9][0-9]-)" --max-refused-percent 43.75 --jobs 1)
-# A known issue: one core misses the default limit of refusals. emt.one_core fails on a healthy trip or a miss.
+# The verdict of an expected failure: too many refusals, but neither a healthy trip nor a miss.
+set(refusal_verdict "FAIL: 0 of [0-9]+ cases with a healthy trip. 0 of [0-9]+ faults missed")
+# A known issue: one core misses the default limit of refusals.
 wabp_add_emt_test(one_core_default_limit ${emt_run} judge ${PROJECT_BINARY_DIR} ${case_directory} --cores 1
                   --match "^(?!.*-9[0-9][0-9][0-9]-)" --jobs 1)
-set_tests_properties(emt.one_core_default_limit PROPERTIES WILL_FAIL TRUE)
+set_tests_properties(emt.one_core_default_limit PROPERTIES PASS_REGULAR_EXPRESSION ${refusal_verdict})
 wabp_add_emt_test(one_core_switching ${emt_run} judge ${PROJECT_BINARY_DIR} ${case_directory} --cores 1
                   --match "(reclosing|second_fault|inrush)-9" --jobs 1)
 # A known issue: one core refuses every bus fault, which is one of these four faults.
-set_tests_properties(emt.one_core_switching PROPERTIES WILL_FAIL TRUE)
+set_tests_properties(emt.one_core_switching PROPERTIES PASS_REGULAR_EXPRESSION ${refusal_verdict})
 wabp_add_emt_test(one_core_switching_branches ${emt_run} judge ${PROJECT_BINARY_DIR} ${case_directory} --cores 1
                   --match "(reclosing|second_fault|inrush)-9" --max-refused-percent 25 --jobs 1)
 wabp_add_emt_test(one_core_failures ${emt_run} inject ${PROJECT_BINARY_DIR} ${case_directory} --cores 1

@@ -91,11 +91,12 @@ TEST_P(BreakerFailureTest, StuckBreakerFails) {
   grid.clearing_ms = RadialGridCase::kNeverMs;
   grid.duration_ms = 630;
   const RadialGridOutcome outcome = replay_grid();
-  const auto expect_stage = [&] { EXPECT_THAT(outcome.trips, ElementsAre("BC", is_failure_stage())); };
+  const auto has_stage = ElementsAre("BC", is_failure_stage());
   if (grid.core_count == 1 && !grid.is_feeder_b_metered) {
-    expect_known_failure("a stuck breaker with one core is refused beside an unmetered feeder", expect_stage);
+    EXPECT_THAT(outcome.trips, has_known_bug("a stuck breaker with one core is refused beside an unmetered feeder",
+                                             has_stage, ElementsAre("BC")));
   } else {
-    expect_stage();
+    EXPECT_THAT(outcome.trips, has_stage);
   }
 }
 

@@ -177,10 +177,11 @@ TEST_P(PlantConditionTest, WeakTransformerFaultIsRefusedOnlyWithOneCore) {
 
 TEST_P(PlantConditionTest, CurrentInTheCtOfAnOpenBreakerDoesNotTripTheBus) {
   EXPECT_THAT(replay_open_line(0, 2, false), IsEmpty());
-  expect_with_two_cores(GetParam() ? CtCores::two : CtCores::one,
-                        [&] { EXPECT_THAT(replay_open_line(1, 0, true), ElementsAre("A 220kV")); });
   if (GetParam()) {
+    EXPECT_THAT(replay_open_line(1, 0, true), ElementsAre("A 220kV"));
     EXPECT_THAT(replay_open_line(0, 2, true), ElementsAre("A 220kV"));
+  } else {
+    EXPECT_THAT(replay_open_line(1, 0, true), has_known_bug(kOneCoreRefusalIssue, ElementsAre("A 220kV"), IsEmpty()));
   }
 }
 

@@ -164,7 +164,8 @@ TEST_P(SwitchedPlantTwoCoreTest, CapacitorThatRaisesTheVoltageByATenthTripsNothi
   if (zone == "AB") {
     const std::vector<ZoneEvent> trips =
         replay_switching({.capacitive_reactance_pu = 9 * impedance.imag()}, 205.3).trips;
-    expect_known_failure("a very large undeclared capacitor trips its zone", [&] { EXPECT_THAT(trips, IsEmpty()); });
+    EXPECT_THAT(trips,
+                has_known_bug("a very large undeclared capacitor trips its zone", IsEmpty(), testing::Each(zone)));
   }
 }
 
@@ -205,8 +206,8 @@ TEST_P(SwitchedPlantTwoCoreTest, FlashoverOfAWeakBalancedFaultTrips) {
   grid.duration_ms = 600;
   const RadialGridOutcome outcome = replay_switching({.resistance_pu = 0.7}, 200);
   EXPECT_THAT(outcome.refusals, Contains(zone));
-  expect_known_failure("the flashover of a refused balanced fault is refused",
-                       [&] { EXPECT_THAT(outcome.trips, ElementsAre(zone)); });
+  EXPECT_THAT(outcome.trips,
+              has_known_bug("the flashover of a refused balanced fault is refused", ElementsAre(zone), IsEmpty()));
 }
 
 INSTANTIATE_TEST_SUITE_P(Zones, SwitchedPlantTest, testing::Combine(testing::Values(1, 2), testing::Values(0.5, 1)));

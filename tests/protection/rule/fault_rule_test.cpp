@@ -236,16 +236,15 @@ TEST_F(FaultRuleTest, FailedVtRaisesAnAlarmAndLeavesTheLineProtected) {
 }
 
 TEST_F(FaultRuleTest, TripsBoltedAndResistiveBusFaults) {
-  expect_known_failure(kOneCoreRefusalIssue, [&] {
-    for (const double conductance_pu : {1e4, 2.0}) {
-      const Window expected = make_next_window(kBusZones[0]);
-      model.state.bus_fault_pu = {conductance_pu, 0, 0};
-      EXPECT_THAT(LineModel(model).collect_trips(kLineZone, 60ms), IsEmpty());
-      EXPECT_THAT(model.collect_trips(kBusZones[0], 90ms), repeats_window(expected, 50));
-      model.state = {};
-      model.advance_time(200ms);
-    }
-  });
+  for (const double conductance_pu : {1e4, 2.0}) {
+    const Window expected = make_next_window(kBusZones[0]);
+    model.state.bus_fault_pu = {conductance_pu, 0, 0};
+    EXPECT_THAT(LineModel(model).collect_trips(kLineZone, 60ms), IsEmpty());
+    EXPECT_THAT(model.collect_trips(kBusZones[0], 90ms),
+                has_known_bug(kOneCoreRefusalIssue, repeats_window(expected, 50), IsEmpty()));
+    model.state = {};
+    model.advance_time(200ms);
+  }
 }
 
 TEST_F(FaultRuleTest, RefusesBoltedAndResistiveBusFaultsWithOneCore) {
@@ -260,15 +259,13 @@ TEST_F(FaultRuleTest, RefusesBoltedAndResistiveBusFaultsWithOneCore) {
 }
 
 TEST_F(FaultRuleTest, LineFaultMaskedByABusFaultGetsItsWindowWhenTheBusClears) {
-  expect_known_failure(kOneCoreRefusalIssue, [&] {
-    model.state.bus_fault_pu = kBoltedThreePhaseFault;
-    model.state.line_fault_pu = {20, 20, 20};
-    EXPECT_THAT(model.collect_trips(kLineZone, 110ms), IsEmpty());
-    model.state.bus_fault_pu = {};
-    const std::vector<Window> windows = model.collect_trips(kLineZone, 200ms);
-    ASSERT_FALSE(windows.empty());
-    EXPECT_THAT(windows, repeats_window(windows.at(0), 30));
-  });
+  model.state.bus_fault_pu = kBoltedThreePhaseFault;
+  model.state.line_fault_pu = {20, 20, 20};
+  EXPECT_THAT(model.collect_trips(kLineZone, 110ms), IsEmpty());
+  model.state.bus_fault_pu = {};
+  const std::vector<Window> windows = model.collect_trips(kLineZone, 200ms);
+  const Window first_window = windows.empty() ? Window{} : windows.front();
+  EXPECT_THAT(windows, has_known_bug(kOneCoreRefusalIssue, repeats_window(first_window, 30), IsEmpty()));
 }
 
 TEST_F(FaultRuleTest, RefusesALineFaultMaskedByABusFaultWithOneCore) {

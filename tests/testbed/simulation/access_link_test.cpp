@@ -87,7 +87,8 @@ TEST(AccessLinks, LinksOf2MbitPerSecondHideNoFaultButCauseRefusalsOfHealthyZones
   const Report report = simulate_dense_storm(2);
   ASSERT_THAT(report.invalid_reasons, testing::IsEmpty());
   EXPECT_EQ(std::ranges::count(report.faults, FaultOutcome::unreported, &FaultReport::outcome), 0);
-  expect_known_failure("access links under 10 Mbit/s", [&] { EXPECT_EQ(report.healthy_refusal_count, 0); });
+  EXPECT_THAT(format_violations(report), testing::IsEmpty());
+  EXPECT_THAT(report.healthy_refusal_count, has_known_bug("access links under 10 Mbit/s", 0U, testing::Gt(0U)));
 }
 
 }  // namespace

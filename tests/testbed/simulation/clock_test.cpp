@@ -79,12 +79,14 @@ TEST(SteppedClocks, RefuseNoFaultOnceALargeStepIsTrusted) {
       }
     }
   });
-  EXPECT_EQ(std::ranges::count(run.report.violations, Promise::p6, &Violation::promise), 0);
+  // One line is faulted at 500 ms, and again when the clocks repeat that time. Both faults have the same window.
+  EXPECT_THAT(format_violations(run.report),
+              testing::Each(testing::MatchesRegex("P4: area0-[a-z]+ counted the deadline for line s0000-s0001 138kV #1 "
+                                                  "\\(stage 1, start 500 ms\\) from 505.*")));
   EXPECT_GE(run.count_remote_trips(), 13);
   // This fault begins 1.1 s after the step.
-  const FaultOutcome outcome = run.report.faults.at(10).outcome;
-  EXPECT_NE(outcome, FaultOutcome::unreported);
-  expect_known_failure("faults in repeated time may be refused", [&] { EXPECT_NE(outcome, FaultOutcome::refused); });
+  EXPECT_THAT(run.report.faults.at(10).outcome,
+              has_known_bug("faults in repeated time may be refused", FaultOutcome::on_time, FaultOutcome::refused));
 }
 
 /// The parameter is the offset of all clocks in milliseconds. They are corrected at 3.1 s, and trusted 0.7 s later.

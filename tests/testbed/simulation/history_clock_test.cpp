@@ -46,6 +46,8 @@ class HistoryClock : public testing::Test {
     return format_outage("substations", from_ms, until_ms, scope) + format_outage("masters", from_ms, until_ms, scope);
   }
 
+  std::vector<std::string> list_violations() const { return format_violations(check_run(record_)); }
+
   Tick get_tick(Duration scenario_time) const { return to_tick(record_.description->started_at + scenario_time); }
 
   template <class Entry>
@@ -193,8 +195,12 @@ TEST_F(HistoryClock, RebootUnderAWrongTimeSourceIsAGapWhereverTheClocksResume) {
     // The last coverage entries precede the crash by up to 1.3 s.
     EXPECT_GT(measure_gaps(1700ms, 3s), 0);
     EXPECT_GT(measure_gaps(1700ms, 3s, kMasterServiceId), 0);
-    expect_known_failure("a time source that is behind from a reboot of the whole area on shortens its gap",
-                         [&] { EXPECT_EQ(measure_gaps(3s, 3600ms), 600); });
+    EXPECT_THAT(measure_gaps(3s, 3600ms),
+                has_known_bug("a time source that is behind from a reboot of the whole area on shortens its gap", 600,
+                              testing::Lt(600)));
+    EXPECT_THAT(list_violations(),
+                has_known_bug("the checker shortens the holder's claim at a backward step", testing::IsEmpty(),
+                              testing::ElementsAre(testing::StartsWith("P4: area 0 had no holder"))));
   }
 }
 

@@ -15,7 +15,7 @@ SimulatedRun simulate_checked_scenario(const std::string& text, std::chrono::mil
   }
   SimulatedRun run{.record = simulate_scenario(scenario, plan).record};
   run.report = check_run(run.record);
-  EXPECT_THAT(run.report.violations, testing::IsEmpty());
+  EXPECT_THAT(format_violations(run.report), testing::IsEmpty());
   EXPECT_THAT(run.report.invalid_reasons, testing::IsEmpty());
   return run;
 }
@@ -23,10 +23,9 @@ SimulatedRun simulate_checked_scenario(const std::string& text, std::chrono::mil
 void expect_known_alignment_refusal(std::string_view issue, const SimulatedRun& run) {
   const FaultReport& fault = run.report.faults.at(0);
   if (fault.outcome != FaultOutcome::on_time) {
-    EXPECT_EQ(fault.outcome, FaultOutcome::refused);
     EXPECT_EQ(fault.refusal_reason, RefusalReason::alignment_unverified);
   }
-  expect_known_failure(issue, [&] { EXPECT_EQ(fault.outcome, FaultOutcome::on_time); });
+  EXPECT_THAT(fault.outcome, has_known_bug(issue, FaultOutcome::on_time, FaultOutcome::refused));
 }
 
 TEST(PeerGrant, HolderStallsBrieflyBesideAFailedStandby) {
@@ -95,10 +94,8 @@ event = [{{at_ms = 300, action = "shadow_on", duration_ms = 260}},
 
   const SimulatedRun run = simulate_checked_scenario(fmt::format(kScenario, 666, kFrameGapEvent));
   EXPECT_EQ(run.report.handovers.size(), 1);
-  const FaultOutcome outcome = run.report.faults.at(1).outcome;
-  EXPECT_THAT(outcome, testing::AnyOf(FaultOutcome::on_time, FaultOutcome::late));
-  expect_known_failure("a new holder refuses before its peer's first notice",
-                       [&] { EXPECT_EQ(outcome, FaultOutcome::on_time); });
+  EXPECT_THAT(run.report.faults.at(1).outcome, has_known_bug("a new holder refuses before its peer's first notice",
+                                                             FaultOutcome::on_time, FaultOutcome::late));
 }
 
 TEST(KnownMisses, StormOnLowBandwidthPathsCausesHandovers) {
@@ -112,16 +109,14 @@ event = [{{at_ms = 100, action = "storm", count = 20, duration_ms = 200}}]
 )";
   EXPECT_EQ(simulate_checked_scenario(fmt::format(kScenario, 101, 100)).count_outcomes(FaultOutcome::on_time), 20);
 
-  // One seed can pass by chance, so the issue is fixed only if all eight have no late trip and no handover.
-  std::size_t late_count = 0;
+  // One seed can pass by chance, so the issue is fixed only if all eight have no handover.
   std::size_t handover_count = 0;
-  for (int seed = 101; seed <= 108 && late_count + handover_count == 0; ++seed) {
+  for (int seed = 101; seed <= 108 && handover_count == 0; ++seed) {
     const SimulatedRun run = simulate_checked_scenario(fmt::format(kScenario, seed, 10));
-    late_count = run.count_outcomes(FaultOutcome::late);
     handover_count = run.report.handovers.size();
-    EXPECT_EQ(run.count_outcomes(FaultOutcome::on_time) + late_count, 20) << "seed " << seed;
+    EXPECT_EQ(run.count_outcomes(FaultOutcome::on_time), 20) << "seed " << seed;
   }
-  expect_known_failure("leases lapse on paths of 10 Mbit/s", [&] { EXPECT_EQ(late_count + handover_count, 0); });
+  EXPECT_THAT(handover_count, has_known_bug("leases lapse on paths of 10 Mbit/s", 0U, testing::Gt(0U)));
 }
 
 TEST(KnownMisses, RestartedMasterRefusesAWindowFromBeforeItsStart) {
@@ -139,9 +134,8 @@ event = [{{at_ms = 500, action = "fault", type = "ag"}},
                                      250ms);
   };
   EXPECT_EQ(simulate_restart(100).report.faults.at(0).outcome, FaultOutcome::on_time);
-  const FaultOutcome outcome = simulate_restart(520).report.faults.at(0).outcome;
-  EXPECT_THAT(outcome, testing::AnyOf(FaultOutcome::on_time, FaultOutcome::late));
-  expect_known_failure("window from before a restart", [&] { EXPECT_EQ(outcome, FaultOutcome::on_time); });
+  EXPECT_THAT(simulate_restart(520).report.faults.at(0).outcome,
+              has_known_bug("window from before a restart", FaultOutcome::on_time, FaultOutcome::late));
 }
 
 TEST(KnownMisses, OneCoreRefusesAFaultNextToAnEndWithoutInfeed) {
@@ -158,10 +152,8 @@ event = [{{at_ms = 600, action = "fault", element = "radial_line", type = "abc",
   };
   EXPECT_EQ(simulate_fault(2, 0.98), FaultOutcome::on_time);
   EXPECT_EQ(simulate_fault(1, 0.9), FaultOutcome::on_time);
-  const FaultOutcome outcome = simulate_fault(1, 0.98);
-  EXPECT_THAT(outcome, testing::AnyOf(FaultOutcome::on_time, FaultOutcome::refused));
-  expect_known_failure("fault next to a one-core end without infeed",
-                       [&] { EXPECT_EQ(outcome, FaultOutcome::on_time); });
+  EXPECT_THAT(simulate_fault(1, 0.98), has_known_bug("fault next to a one-core end without infeed",
+                                                     FaultOutcome::on_time, FaultOutcome::refused));
 }
 
 TEST(KnownMisses, FaultIsRefusedBesideAFailedVt) {
@@ -198,7 +190,9 @@ relation = "adjacent"
 relative_to = "main"
 )";
   EXPECT_EQ(simulate_checked_scenario(fmt::format(kScenario, 10)).count_outcomes(FaultOutcome::on_time), 2);
-  expect_known_alignment_refusal("fault beside a failed VT", simulate_checked_scenario(fmt::format(kScenario, 1000)));
+  const SimulatedRun run = simulate_checked_scenario(fmt::format(kScenario, 1000));
+  EXPECT_EQ(run.report.faults.at(1).outcome, FaultOutcome::on_time);
+  expect_known_alignment_refusal("fault beside a failed VT", run);
 }
 
 TEST(KnownMisses, FaultIsRefusedOnARadialLineWithAnOpenEnd) {

@@ -11,15 +11,21 @@ namespace {
 TEST(KnownViolations, OneCoreBusHasNoRefusalLongAfterTheTripOfItsLine) {
   const CampaignRun run = execute_campaign_run(
       {.failure_class = FailureClass::backup_duty, .area_sizes = std::array{5, 8}, .one_core_percent = 100}, 850195);
-  expect_known_failure("a one-core bus can be refused for 0.4 s after the trip of its line",
-                       [&] { EXPECT_THAT(run.failures, testing::IsEmpty()); });
+  EXPECT_THAT(
+      run.failures,
+      has_known_bug("a one-core bus can be refused for 0.4 s after the trip of its line", testing::IsEmpty(),
+                    testing::Each(testing::MatchesRegex("P4: area0-[a-z]+ refused bus s0001 138kV \\(stage 1, start "
+                                                        "6[0-9]{3} ms\\), although nothing disturbed the grid"))));
 }
 
 TEST(KnownViolations, ShortWeakFaultDuringTwoOthersHasARowWithATripDelay) {
   const CampaignRun run =
       execute_campaign_run({.failure_class = FailureClass::backup_duty, .one_core_percent = 0}, 910157);
-  expect_known_failure("with a trip delay, the third of three overlapping faults can have no row",
-                       [&] { EXPECT_THAT(run.failures, testing::IsEmpty()); });
+  EXPECT_THAT(
+      run.failures,
+      has_known_bug("with a trip delay, the third of three overlapping faults can have no row", testing::IsEmpty(),
+                    testing::ElementsAre(
+                        "P4: the fault on transformer s0002 230kV at 10815.000 ms was neither decided nor refused")));
 }
 
 TEST(KnownViolations, CutOffStationIsNotTrippedByOverlappingFaultsOfItsTwoBusbars) {
@@ -33,8 +39,13 @@ event = [{at_ms = 100, action = "cut", target = "Ashford"},
   const Scenario scenario = parse_scenario(text, "two_busbars.toml");
   const Report report = check_run(simulate_scenario(scenario, make_plan(scenario)).record);
   ASSERT_EQ(report.faults.size(), 2);
-  expect_known_failure("the dead-station stage takes two overlapping faults at one electrical point for one",
-                       [&] { EXPECT_THAT(report.violations, testing::IsEmpty()); });
+  EXPECT_THAT(report.invalid_reasons, testing::IsEmpty());
+  EXPECT_THAT(
+      format_violations(report),
+      has_known_bug(
+          "the dead-station stage takes two overlapping faults at one electrical point for one", testing::IsEmpty(),
+          testing::Each(testing::MatchesRegex(
+              "P6: [A-Za-z]+ executed dead station Ashford .*, but no fault of that station had lasted for 250 ms"))));
 }
 
 TEST(KnownViolations, RecloseAfterADeadTimeOf20MsHasItsOwnTripDelay) {
@@ -46,13 +57,18 @@ protection.trip_delay_ms = 60
 event = [{at_ms = 500, action = "fault", reclose_after_ms = 20, permanent = true, repeat = 20, every_ms = 701}]
 )";
   // About one reclose in 40 trips early.
-  Report report;
-  for (int seed = 2; seed <= 6 && report.violations.empty(); ++seed) {
+  std::vector<std::string> violations;
+  for (int seed = 2; seed <= 6; ++seed) {
     const Scenario scenario = parse_scenario("seed = " + std::to_string(seed) + text, "short_dead_time.toml");
-    report = check_run(simulate_scenario(scenario, make_plan(scenario)).record);
+    const Report report = check_run(simulate_scenario(scenario, make_plan(scenario)).record);
+    EXPECT_THAT(report.invalid_reasons, testing::IsEmpty()) << "seed " << seed;
+    std::ranges::copy(format_violations(report), std::back_inserter(violations));
   }
-  expect_known_failure("a reclose after a very short dead time can trip before its delay",
-                       [&] { EXPECT_THAT(report.violations, testing::IsEmpty()); });
+  EXPECT_THAT(
+      violations,
+      has_known_bug("a reclose after a very short dead time can trip before its delay", testing::IsEmpty(),
+                    testing::Each(testing::MatchesRegex("P6: the reclose stage of the fault on line .* was tripped "
+                                                        "after [45][0-9] ms, before its trip delay had run out"))));
 }
 
 }  // namespace

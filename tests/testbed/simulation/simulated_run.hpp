@@ -1,5 +1,6 @@
 #pragma once
 
+#include <fmt/core.h>
 #include <gmock/gmock.h>
 
 #include "support/ct_cores_test.hpp"
@@ -20,6 +21,16 @@ struct SimulatedRun {
         std::ranges::count(record.grid.breaker_operations, TripOrigin::wabp, &BreakerOperation::origin));
   }
 };
+
+/// Returns "P6: DETAIL" for each violation, as in CampaignRun::failures.
+inline std::vector<std::string> format_violations(const Report& report) {
+  std::vector<std::string> lines;
+  lines.reserve(report.violations.size());
+  for (const Violation& violation : report.violations) {
+    lines.push_back(fmt::format("P{}: {}", to_underlying(violation.promise), violation.detail));
+  }
+  return lines;
+}
 
 inline Scenario read_shipped_scenario(const std::string& name) {
   return read_scenario(WABP_SOURCE_DIRECTORY "/scenarios/" + name + ".toml");

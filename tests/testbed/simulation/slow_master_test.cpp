@@ -36,7 +36,11 @@ TEST(SlowMaster, ReportsEachFaultButAlsoRefusesHealthyZonesOnACoreThatCannotRead
   const Report report = simulate_small_storm(27);
   ASSERT_THAT(report.invalid_reasons, testing::IsEmpty());
   EXPECT_EQ(std::ranges::count(report.faults, FaultOutcome::unreported, &FaultReport::outcome), 0);
-  expect_known_failure("masters that cannot read their sockets", [&] { EXPECT_EQ(report.healthy_refusal_count, 0); });
+  // A master whose socket is 3 ms behind stops bidding, so the same overload can leave the area without a holder.
+  const auto is_missing_holder = testing::StartsWith("P4: area 0 had no holder that could trip");
+  EXPECT_THAT(std::pair(report.healthy_refusal_count, format_violations(report)),
+              has_known_bug("masters that cannot read their sockets", testing::Pair(0U, testing::IsEmpty()),
+                            testing::Pair(testing::Gt(0U), testing::Each(is_missing_holder))));
 }
 
 }  // namespace
