@@ -8,7 +8,7 @@
 #include "operations/monitor/rollout_directory.hpp"
 #include "planning/planner/revision/element_matching.hpp"
 #include "planning/planner/revision/zone_ownership.hpp"
-#include "platform/runtime/udp_socket.hpp"
+#include "platform/runtime/socket_table.hpp"
 #include "platform/storage/stored_format.hpp"
 #include "protocol/orders/order_table.hpp"
 
@@ -18,11 +18,7 @@ namespace {
 /// Returns whether `master` can run only on this machine and does not run, so that its data directory is up to date.
 bool is_stopped_here(const MasterClient* master) {
   const std::string& address = master->get_runtime().listen_address;
-  try {
-    return address.starts_with("127.") && UdpSocket(resolve_address(address)).get_descriptor() >= 0;
-  } catch (const std::system_error&) {
-    return false;
-  }
+  return address.starts_with("127.") && is_udp_address_unbound(resolve_address(address));
 }
 
 bool has_local_log(const MasterClient* master) {

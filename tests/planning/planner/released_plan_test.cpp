@@ -105,6 +105,19 @@ TEST_F(ReleasedPlan, ItsLogDoesNotVouchForAMasterThatRunsElsewhere) {
   plan_grid({"--skip-block-check"});
 }
 
+TEST_F(ReleasedPlan, BlockCheckBindsNoPortThatAnotherPlannerOrAMasterNeeds) {
+  grid.remove_rows("SEL-CHN 225;Sélestat Nord;Château-Neuf;;");
+  const std::string program = WABP_PROGRAM_DIRECTORY "/wabp";
+  ChildProcess::spawn_program(
+      {.arguments = {"/usr/bin/strace", "-f", "-o", get_path("calls.log"), "-e", "trace=bind,openat", program, "plan",
+                     grid_path, "--output", get_path("run")},
+       .output_file = get_path("output.log")})
+      .wait_for_exit();
+  EXPECT_THAT(read_output(), testing::Not(HasSubstr("may be blocked")));
+  EXPECT_THAT(directory.read_file("calls.log"),
+              testing::AllOf(HasSubstr("log.sqlite"), testing::Not(HasSubstr("bind("))));
+}
+
 TEST_F(ReleasedPlan, PlantNeitherEntersNorLeavesShadowModeByAMove) {
   plan_grid({"--areas", "2", "--min-master-distance-km", "0", "--skip-block-check"});
   std::filesystem::remove_all(get_path("run/running"));  // As a commit does.
