@@ -9,7 +9,7 @@
 namespace wabp {
 
 inline constexpr std::uint8_t kWireMagic = 0xB7;
-inline constexpr std::uint8_t kWireVersion = 4;
+inline constexpr std::uint8_t kWireVersion = 5;
 inline constexpr std::size_t kHeaderSize = 22;
 inline constexpr std::size_t kMacSize = 16;
 inline constexpr std::size_t kMaxPayloadSize = kMaxDatagramSize - kHeaderSize - kMacSize;
