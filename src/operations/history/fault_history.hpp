@@ -62,6 +62,18 @@ struct FaultHistory {
            (window.stage == kDeadStationStage && std::ranges::any_of(get_entries<RefusalEntry>(), is_of_selected_zone));
   }
 
+  /// Returns whether the row's window starts in `range`, or that of another zone's refusal which the row includes.
+  bool concerns_interval(TickInterval range) const {
+    const auto starts_in_range = [&](const Window& item) {
+      return range.from <= item.start && item.start < range.until;
+    };
+    const auto is_included_in_range = [&](const RefusalEntry& entry) {
+      return entry.refusal.window.zone != window.zone && starts_in_range(entry.refusal.window);
+    };
+    return starts_in_range(window) || (window.stage == kDeadStationStage &&
+                                       std::ranges::any_of(get_entries<RefusalEntry>(), is_included_in_range));
+  }
+
   /// Omits the refusals of other zones that the row of a dead-station stage includes.
   std::vector<RefusalEntry> get_own_refusals() const {
     std::vector<RefusalEntry> refusals = get_entries<RefusalEntry>();

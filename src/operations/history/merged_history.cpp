@@ -423,8 +423,7 @@ std::optional<FaultHistory> MergedHistory::read_fault() {
     if (!row) {
       return std::nullopt;
     }
-  } while (row->window.start < row_starts_.from || row->window.start >= row_starts_.until ||
-           (resumed_after_ && !is_before(*resumed_after_, row->window)) ||
+  } while (!row->concerns_interval(row_starts_) || (resumed_after_ && !is_before(*resumed_after_, row->window)) ||
            (row_zones_ && !row->concerns_zone([this](ZoneId zone) { return row_zones_->contains(zone); })));
   FaultHistory fault = std::move(*row);
   // A saved mark is out of date if the peer has lost its disk since, so it counts only if that log is unreadable.

@@ -91,6 +91,47 @@ TEST_F(HistoryRows, RowOfSeveralRefusalsIsSortedByItsOwnTime) {
               {"8-1-100", "7-1-130"});
 }
 
+/// Zone 9 is the dead-station stage, with a delay of 250 ms, of the substation that the refusals of zone 7 name.
+class DeadStationRows : public HistoryRows {
+ protected:
+  DeadStationRows() {
+    for (MasterDaemonConfig* config : {&primary, &standby}) {
+      config->master.zones.push_back({.id = ZoneId{9},
+                                      .name = "dead station",
+                                      .kind = ZoneKind::dead_station,
+                                      .area = config->master.area.id,
+                                      .dead_station = DeadStationConfig{kSubstation, 250ms}});
+    }
+  }
+
+  static LogContents make_station_refusals(std::initializer_list<int> starts_ms) {
+    LogContents log;
+    for (const int start_ms : starts_ms) {
+      RefusalEntry entry = make_refusal(start_ms);
+      entry.refusal.substations = {kSubstation};
+      log.entries.emplace_back(entry);
+    }
+    return log;
+  }
+
+  const Window stage_window{ZoneId{9}, kDeadStationStage, Tick{1250ms}};
+};
+
+TEST_F(DeadStationRows, RefusedStageLeavesEachFaultItsRow) {
+  LogContents log = make_station_refusals({1000, 1200});
+  log.entries.emplace_back(RefusalEntry{.reporter = kStandby, .refusal = {.window = stage_window}});
+  expect_rows(log, {"7-1-1000", "7-1-1200", "9-3-1250"});
+}
+
+TEST_F(DeadStationRows, DecidedStageIncludesOnlyTheRefusalsOfItsFaultAndIsListedAtTheirTimes) {
+  LogContents log = make_station_refusals({750, 1000, 1090, 1180, 1270, 1360, 1450, 1800});
+  log.entries.emplace_back(DecisionEntry{.master = kPrimary, .decision = {.window = stage_window}});
+  expect_rows(log, {"7-1-750", "9-3-1250", "7-1-1800"});
+  for (const Tick first : {Tick{950ms}, Tick{1400ms}}) {
+    EXPECT_THAT(list_ids(list_faults({.first = first, .last = first + 100ms})), testing::ElementsAre("9-3-1250"));
+  }
+}
+
 TEST_F(HistoryRows, TimeFiltersPartitionTheRowsAndChangeNone) {
   write_random_log();
   const OrderedJson all_rows = list_faults({.order = SortOrder::descending});
