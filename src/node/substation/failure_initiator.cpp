@@ -40,6 +40,9 @@ void FailureInitiator::on_tick(Tick tick, Timestamp now) {
   has_pending_trip_ = false;
   for (Member& member : members_) {
     update_member(member, tick, now);
+    if (member.is_finished && member.shadow_fault) {
+      apply_shadow_trip(member, tick);
+    }
     has_pending_trip_ |= !member.is_finished;
   }
 }
@@ -50,10 +53,9 @@ void FailureInitiator::update_member(Member& member, Tick tick, Timestamp now) {
     member.trip = trip;
     member.has_input = true;
     member.is_finished = member.was_healthy_at_trip = false;
-    if (member.fault &&
-        !(member.fault->is_from_shadow_trip && tick < member.fault->evidence_tick + kShadowFaultLifetime)) {
-      member.fault.reset();
-    }
+    const bool has_shadow_fault =
+        member.shadow_fault && tick < member.shadow_fault->evidence_tick + kShadowFaultLifetime;
+    member.fault = has_shadow_fault ? member.shadow_fault : std::nullopt;
   }
   if (member.is_finished) {
     return;
@@ -72,6 +74,20 @@ void FailureInitiator::update_member(Member& member, Tick tick, Timestamp now) {
     // By now a sound breaker has interrupted, and leaves no timer that its reclosure could disturb.
     start_timer(member, *member.fault, started_at, tick);
     member.is_finished = true;
+    member.shadow_fault.reset();
+  }
+}
+
+void FailureInitiator::apply_shadow_trip(Member& member, Tick tick) {
+  const ProvenFault& fault = *member.shadow_fault;
+  const TripInputMonitor& inputs = station_.trip_inputs;
+  if (tick >= fault.evidence_tick + kShadowFaultLifetime) {
+    member.shadow_fault.reset();
+  } else if (!inputs.has_valid_inputs(member.terminal_index) || fault.is_main_trip_overdue ||
+             inputs.has_asserted_input_since(member.terminal_index, fault.window.start)) {
+    member.trip = MainTrip{tick, tick};
+    member.fault = fault;
+    member.has_input = member.is_finished = false;
   }
 }
 
@@ -156,26 +172,31 @@ void FailureInitiator::start_timer(const Member& member, const ProvenFault& faul
 }
 
 void FailureInitiator::on_shadow_trip(const ZoneConfig& zone, const Decision& decision, const Evidence& evidence) {
+  const auto is_open = [](const TaggedRecord& tagged) { return !tagged.record.has_flag(TerminalFlag::breaker_closed); };
   for (Member& member : members_) {
-    if (member.zone->config != &zone || (member.fault && !member.is_finished)) {
+    if (member.zone->config != &zone) {
       continue;
     }
-    member.fault = make_fault(member, decision.window, evidence, as_span(decision.breakers));
-    if (!member.fault) {
+    member.shadow_fault = make_fault(member, decision.window, evidence, as_span(decision.breakers));
+    if (!member.shadow_fault) {
       continue;
     }
-    member.fault->is_from_shadow_trip = true;
-    if (!station_.trip_inputs.has_valid_inputs(member.terminal_index)) {
-      member.trip = MainTrip{last_tick_, last_tick_};
-      member.has_input = member.is_finished = false;
-      has_pending_trip_ = true;
+    member.shadow_fault->is_from_shadow_trip = true;
+    member.shadow_fault->is_main_trip_overdue =
+        zone.settings.trip_delay > 0ms && std::ranges::any_of(as_span(evidence.records), is_open);
+    if (member.is_finished) {
+      apply_shadow_trip(member, last_tick_);
+    } else if (!member.fault) {
+      member.fault = member.shadow_fault;
     }
+    has_pending_trip_ |= !member.is_finished;
   }
 }
 
 void FailureInitiator::discard_trips() {
   for (Member& member : members_) {
     member.fault.reset();
+    member.shadow_fault.reset();
     member.is_finished = true;
   }
 }

@@ -31,6 +31,8 @@ class FailureInitiator {
     TripPhases phases;
     bool is_partial = false;
     bool is_from_shadow_trip = false;
+    /// The zone's trip delay has run out, and another of its breakers has opened.
+    bool is_main_trip_overdue = false;
   };
   /// A breaker of a line, transformer or bus zone.
   struct Member {
@@ -38,9 +40,11 @@ class FailureInitiator {
     /// In ZoneConfig::terminals and SubstationConfig::terminals.
     std::size_t record_index = 0;
     std::size_t terminal_index = 0;
-    /// That of the trip inputs or, without valid inputs, the shadow trip.
+    /// That of the trip inputs or, if they start no timer, the shadow trip.
     std::optional<MainTrip> trip;
     std::optional<ProvenFault> fault;
+    /// The zone's latest shadow trip, until it replaces `trip`.
+    std::optional<ProvenFault> shadow_fault;
     bool has_input = false;
     /// The records show that `trip` was not for this zone.
     bool was_healthy_at_trip = false;
@@ -49,6 +53,8 @@ class FailureInitiator {
   };
 
   void update_member(Member& member, Tick tick, Timestamp now);
+  /// Makes Member::shadow_fault the trip of a finished `member`, unless its inputs show that the relays are only slow.
+  void apply_shadow_trip(Member& member, Tick tick);
   /// Examines the latest ticks with all records of the zone. Sets Member::fault or Member::is_finished if they decide.
   void prove_fault(Member& member, Tick tick);
   /// Returns false unless `evidence_` now has every record of `zone` at `tick`.

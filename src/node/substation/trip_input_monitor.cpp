@@ -25,6 +25,7 @@ void TripInputMonitor::update_terminal(Terminal& terminal, Tick tick, const Trip
   terminal.risen_inputs =
       ((follows_gap ? 0 : terminal.risen_inputs) | (previous.valid & ~previous.asserted)) & inputs.asserted;
   terminal.has_failed = inputs.valid != inputs.configured;
+  terminal.last_asserted_tick = inputs.asserted != 0 ? tick : std::min(terminal.last_asserted_tick, tick);
   terminal.trip.reset();
   std::optional<Tick> latest_edge;
   for (std::size_t input = 0; inputs.asserted >> input != 0; ++input) {

@@ -34,6 +34,10 @@ class TripInputMonitor {
   bool has_valid_inputs(std::size_t terminal_index) const {
     return std::popcount(terminals_[terminal_index].inputs.valid) >= static_cast<int>(TripInputs::kMinCount);
   }
+  /// Returns whether an input of the terminal's breaker has been asserted at `tick` or later.
+  bool has_asserted_input_since(std::size_t terminal_index, Tick tick) const {
+    return terminals_[terminal_index].last_asserted_tick >= tick;
+  }
   /// Returns whether an input of the terminal's breaker is invalid or stuck.
   bool has_failed_input(std::size_t terminal_index) const { return terminals_[terminal_index].has_failed; }
   bool has_failed_input() const { return std::ranges::any_of(terminals_, &Terminal::has_failed); }
@@ -46,6 +50,7 @@ class TripInputMonitor {
     std::uint8_t risen_inputs = 0;
     /// For each asserted input, the first tick of that assertion.
     std::array<Tick, TripInputs::kMaxCount> asserted_since{};
+    Tick last_asserted_tick;
     bool has_failed = false;
   };
 

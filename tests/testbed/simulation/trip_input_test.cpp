@@ -146,6 +146,21 @@ TEST_P(BackupDuty, ShadowModeEvaluatesTheFailureStageAndTripsNothing) {
   }
 }
 
+TEST_P(BackupDuty, ShadowTripStartsTheTimerBesideAStuckInput) {
+  for (const int delay_ms : {0, 100, 256}) {
+    simulate_fault(
+        delay_ms, "local_clear_ms = 60, stuck_breaker = true",
+        format_input_failure("trip_input_stuck", 100) + "{at_ms = 0, action = 'shadow_on', target = 'terminal:f'}");
+    EXPECT_THAT(read_failure_decisions(), testing::Not(IsEmpty())) << delay_ms;
+    EXPECT_EQ(run.count_remote_trips(), 0) << delay_ms;
+  }
+}
+
+TEST_P(BackupDuty, ShadowModeTakesNoSlowRelayForAFailedBreakerWithATripDelay) {
+  simulate_fault(100, "position = 0.5", "{at_ms = 0, action = 'shadow_on', target = 'terminal:f'}");
+  EXPECT_THAT(read_failure_decisions(), IsEmpty());
+}
+
 TEST_P(BackupDuty, ShadowModeTakesNoSlowRelayForAFailedBreaker) {
   simulate_fault(0, "position = 0.5", "{at_ms = 0, action = 'shadow_on', target = 'terminal:f'}");
   EXPECT_THAT(read_failure_decisions(), IsEmpty());
