@@ -80,16 +80,16 @@ AlarmSet RefusalCoordinator::get_peer_log_alarms() const {
   return clock_.time < peer_notice_expiry_ + kMaxReportAge ? peer_notice_.log_alarms : AlarmSet{};
 }
 
-Timestamp RefusalCoordinator::get_peer_bound(ZoneId zone, Timestamp deadline) const {
+Timestamp RefusalCoordinator::get_peer_bound(const ZoneConfig& zone, Timestamp deadline) const {
   const Duration window_length = config_.area.timing.window_length;
-  Timestamp bound = peer_notice_.get_latest_start(zone);
+  Timestamp bound = peer_notice_.get_latest_start(zone.id);
   for (const Window& candidate : peer_notice_.candidates) {
-    if (candidate.zone == zone && candidate.start + window_length <= deadline) {
+    if (candidate.zone == zone.id && candidate.start + window_length <= deadline) {
       bound = std::max<Timestamp>(bound, candidate.start);
     }
   }
   if (deadline > peer_notice_expiry_) {
-    bound = std::max(bound, deadline - get_deferral_time(config_.area.timing));
+    bound = std::max(bound, deadline - get_zone_deferral_time(zone.settings, config_.area.timing));
   }
   if (const Timestamp peer_held_until = std::min(get_leader_term_start(), deadline);
       peer_held_until > peer_notice_expiry_) {
@@ -99,9 +99,10 @@ Timestamp RefusalCoordinator::get_peer_bound(ZoneId zone, Timestamp deadline) co
 }
 
 Timestamp RefusalCoordinator::get_refusal_bound(const ZoneConfig& zone, Timestamp deadline) const {
-  Timestamp bound = std::max<Timestamp>(earlier_refusal_bound_, get_peer_bound(zone.id, deadline));
+  Timestamp bound = std::max<Timestamp>(earlier_refusal_bound_, get_peer_bound(zone, deadline));
+  const Timestamp deferral_bound = deadline - get_zone_deferral_time(zone.settings, config_.area.timing);
   for (const NodeId substation : get_substations(zone.terminals)) {
-    bound = std::max(bound, links_.get_refusal_bound(substation, deadline));
+    bound = std::max(bound, std::min(deferral_bound, links_.get_refusal_bound(substation, deadline)));
   }
   return bound;
 }
@@ -148,14 +149,14 @@ bool RefusalCoordinator::may_refuse(const Window& window) const {
 }
 
 void RefusalCoordinator::submit_refusal(const Refusal& refusal) {
-  if (is_holder_ || !can_become_final(refusal.reason)) {
+  if (is_holder_ || !forbids_later_trip(refusal.reason)) {
     log_refusal(refusal);
     return;
   }
   if (deferred_refusals_.full()) {
     log_refusal(deferred_refusals_.front().refusal);
   }
-  // The window started at least a window length ago.
+  // The window started at least a window length and its zone's trip delay ago.
   deferred_refusals_.push_back(
       {refusal, clock_.monotonic + get_deferral_time(config_.area.timing) - config_.area.timing.window_length});
 }
@@ -180,7 +181,7 @@ void RefusalCoordinator::log_refusal(const Refusal& refusal) {
   // A window from before a backward clock step would otherwise bound the peer's trips until the clock reaches it.
   Window window = refusal.window;
   window.start = std::min(window.start, to_tick(clock_.time));
-  if (can_become_final(refusal.reason)) {
+  if (forbids_later_trip(refusal.reason)) {
     logged_refusals_.add_window(window);
   }
   log_.append_entry(RefusalEntry{.reporter = config_.id, .refusal = refusal, .time = clock_.time});

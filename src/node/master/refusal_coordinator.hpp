@@ -30,8 +30,8 @@ class RefusalCoordinator final : public ConflictBounds {
   bool is_notice_due() const { return clock_.monotonic >= next_notice_at_; }
   void send_notice(const DecisionEngine& engine, bool is_clock_good);
 
-  /// Logs `refusal`: at once if this master holds authority or it cannot become final, and otherwise
-  /// get_deferral_time() after its start.
+  /// Logs `refusal`: at once if this master holds authority or it forbids no trip, and otherwise
+  /// get_zone_deferral_time() after its start.
   void submit_refusal(const Refusal& refusal);
   void log_due_refusals();
   /// Returns the earliest start of the candidates and deferred refusals; Tick::max() if there is none.
@@ -51,7 +51,7 @@ class RefusalCoordinator final : public ConflictBounds {
 
   /// Returns whether every unexpired notice of this master allows a refusal of `window`.
   bool is_announced(const Window& window) const;
-  Timestamp get_peer_bound(ZoneId zone, Timestamp deadline) const;
+  Timestamp get_peer_bound(const ZoneConfig& zone, Timestamp deadline) const;
   void log_refusal(const Refusal& refusal);
 
   const MasterConfig& config_;

@@ -63,8 +63,7 @@ std::optional<Duration> SubstationLinks::find_path_delay(NodeId substation, Time
 
 Timestamp SubstationLinks::get_refusal_bound(NodeId substation, Timestamp deadline) const {
   const Link& link = links_[*find_index(substation)];
-  return std::min(deadline - get_deferral_time(timing_),
-                  deadline > link.no_refusal_until ? deadline : link.no_refusal_from);
+  return deadline > link.no_refusal_until ? deadline : link.no_refusal_from;
 }
 
 bool SubstationLinks::is_holder_unheard() const {

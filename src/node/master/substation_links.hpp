@@ -36,7 +36,8 @@ class SubstationLinks {
   /// Returns the measured one-way delay, or nullopt if frames are not arriving.
   std::optional<Duration> find_path_delay(NodeId substation, Timestamp now) const;
 
-  /// Returns an upper bound on the start of every refusal of `substation` that becomes final before `deadline`.
+  /// Returns the upper bound that the heartbeats of `substation` give on the start of each of its refusals that becomes
+  /// final before `deadline`.
   Timestamp get_refusal_bound(NodeId substation, Timestamp deadline) const;
 
   /// Returns the latest unbroken run of frames in which no reading was invalid for over kMaxBridgedGap, and no zone

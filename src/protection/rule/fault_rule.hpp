@@ -51,4 +51,9 @@ inline bool is_shadow_stage(const ZoneConfig& zone, const Evidence& evidence) {
 /// Returns the instant from which nothing executes for `window`.
 Timestamp get_window_close_time(const Window& window, const ZoneSettings& settings, const TimingSettings& timing);
 
+/// Returns get_deferral_time() for a zone with `settings`, whose trip delay postpones its decisions and refusals alike.
+constexpr Duration get_zone_deferral_time(const ZoneSettings& settings, const TimingSettings& timing) {
+  return get_deferral_time(timing) + get_trip_delay(settings);
+}
+
 }  // namespace wabp

@@ -392,10 +392,10 @@ std::optional<RefusalReason> WindowTracker::find_refusal_reason(const Window& wi
 }
 
 bool WindowTracker::may_be_refused(Tick inception_bound, Timestamp deadline) const {
-  const Timestamp latest_start =
-      std::max({Timestamp{last_final_refusal_start_},
-                std::min<Timestamp>(last_deferred_refusal_start_, deadline - get_deferral_time(timing_)),
-                horizon_.get_refusal_bound(zone_, deadline)});
+  const Timestamp latest_start = std::max(
+      {Timestamp{last_final_refusal_start_},
+       std::min<Timestamp>(last_deferred_refusal_start_, deadline - get_zone_deferral_time(zone_.settings, timing_)),
+       horizon_.get_refusal_bound(zone_, deadline)});
   // A fault's window may start up to a checkpoint interval before the fault.
   const Window earliest_window{zone_.id, 1, to_tick(inception_bound - kMaxOperateTime - kCheckpointInterval)};
   return earliest_window.start <= latest_start &&
@@ -518,7 +518,7 @@ Refusal WindowTracker::take_refusal(Timestamp now) {
   const Window& window = candidate.refusal.window;
   Tick& last_start =
       horizon_.get_leader_term_start() == kNever ? last_deferred_refusal_start_ : last_final_refusal_start_;
-  last_start = std::max(last_start, window.start);
+  last_start = is_cleared ? last_start : std::max(last_start, window.start);
   // A second fault may begin at any tick of a long pickup, so consecutive windows cover all of it.
   add_candidate(candidate.refusal, candidate.last_tick, now);
   if (const Tick tick = candidate.undecided_trip_tick; !candidate_ && tick >= refused_until_) {

@@ -11,6 +11,11 @@
 
 namespace wabp {
 
+/// Returns whether a refusal with `reason` can conflict with a later trip. A clearance proves that its fault has ended.
+constexpr bool forbids_later_trip(RefusalReason reason) {
+  return can_become_final(reason) && reason != RefusalReason::cleared_by_main;
+}
+
 /// What a master knows about the refusals and commands of other processes; see docs/internals/refusals.md.
 class ConflictBounds {
  public:
@@ -65,7 +70,7 @@ class WindowTracker {
   Tick get_candidate_last_tick() const { return candidate_->last_tick; }
   /// Returns when the candidate's window has closed and every record of it has had time to arrive.
   Timestamp get_refusal_time(bool is_clock_good) const;
-  /// Unless this master holds authority, the refusal becomes final only get_deferral_time() after its start.
+  /// Unless this master holds authority, the refusal becomes final only get_zone_deferral_time() after its start.
   Refusal take_refusal(Timestamp now);
 
   /// Restarts the candidate's timeout, and limits the other readings of the local clock to `now`.

@@ -160,6 +160,30 @@ event = [{at_ms = 0, action = "storm", count = 20, duration_ms = 1500, local_cle
   }
 }
 
+TEST(LongTripDelay, SilentStandbyCostsNoTripOfAFaultThatAnotherHasMasked) {
+  const auto list_outcomes = [](std::string events) {
+    for (const int at_ms : {1500, 3000, 4500}) {
+      events += fmt::format(
+          "{{at_ms = {0}, action = 'fault', name = 'f{0}', type = 'abc'}},"
+          "{{at_ms = {1}, action = 'fault', relative_to = 'f{0}', relation = 'adjacent', type = 'abc'}},",
+          at_ms, at_ms + 260);
+    }
+    const Scenario scenario = parse_scenario(
+        "seed = 1\nduration_ms = 6000\ngrid.substations = 12\nprotection.trip_delay_ms = 256\nevent = [" + events + "]",
+        "silent_standby.toml");
+    const Report report = check_run(simulate_scenario(scenario, make_plan(scenario)).record);
+    EXPECT_THAT(report.violations, testing::IsEmpty());
+    std::vector<FaultOutcome> outcomes;
+    std::ranges::transform(report.faults, std::back_inserter(outcomes), &FaultReport::outcome);
+    return outcomes;
+  };
+  const std::vector<FaultOutcome> expected_outcomes =
+      list_outcomes("{at_ms = 100, action = 'pause', target = 'standby', duration_ms = 1},");
+  EXPECT_GE(std::ranges::count(expected_outcomes, FaultOutcome::on_time), 5);
+  EXPECT_EQ(list_outcomes("{at_ms = 100, action = 'kill', target = 'standby'},"), expected_outcomes);
+  EXPECT_EQ(list_outcomes("{at_ms = 100, action = 'cut', target = 'standby', peer = 'holder'},"), expected_outcomes);
+}
+
 /// A line's fault at 200 ms saturates a CT of its bus, which `bus_fault_keys` then fault.
 Report simulate_bus_fault_after_saturation(const std::string& bus_fault_keys) {
   const std::string text = fmt::format(R"(
