@@ -24,6 +24,9 @@ The checker finds a defect only once it breaks a promise in a recorded run, and 
 Withholding the action was rejected: a wrong invariant would then cost trips. The first version had one. It required every breaker of a decision in the zone, but the far end of a breaker-failure stage knows only its own, and 40 tests failed.
 The launcher also set the strict response only for scenarios with node events, which a planted defect on real processes showed.
 
+The checks of a decision and of an execution first ran after the command or the trip signal had left, which saved about 0.1 µs. A test or a campaign then recorded the effect of a defect before it stopped, so both now run first.
+No test shows the order: only a planted defect violates these invariants.
+
 ## Planted defects
 
 A mixed campaign of up to 24 runs and 40 s, in areas of 6 to 10 substations. The cells are the first seed that failed.
@@ -48,5 +51,5 @@ Instructions by callgrind, in a simulated storm of 26 faults among 20 substation
 |---|---|---|
 | A witness's grant | 39 | 0.02% |
 | A command | 48 | 0.002% |
-| A decision, after its first copies have left | 65 | under 0.001% |
-| An execution, after its trip signals | 224 | under 0.001% |
+| A decision | 65 | under 0.001% |
+| An execution | 224 | under 0.001% |

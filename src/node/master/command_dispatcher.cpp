@@ -88,15 +88,15 @@ CommandDispatcher::Role CommandDispatcher::get_role(Timestamp now) const {
 void CommandDispatcher::dispatch_decision(const ZoneConfig& zone, const Window& window, const Evidence& evidence,
                                           Timestamp evidence_at, Timestamp now) {
   OpenDecision& decision = open_decision(zone, window, evidence, evidence_at);
+  check_invariant(std::exchange(last_windows_[&zone - config_.zones.data()], window) != window,
+                  "stage {} of zone {} was decided twice for the window that starts at tick {}", window.stage,
+                  to_underlying(zone.id), window.start.time_since_epoch().count());
+  check_decision(zone, decision.content.decision, evidence);
   StaticVector<NodeId, kMaxTargetSubstations> substations;
   std::ranges::transform(as_span(decision.targets), std::back_inserter(substations), &Target::substation);
   authority_.on_decision(as_span(substations), now);
   const Role role = get_role(now);
   const Timestamp sent_at = transmit_decision(decision, role, now);
-  check_invariant(std::exchange(last_windows_[&zone - config_.zones.data()], window) != window,
-                  "stage {} of zone {} was decided twice for the window that starts at tick {}", window.stage,
-                  to_underlying(zone.id), window.start.time_since_epoch().count());
-  check_decision(zone, decision.content.decision, evidence);
   decision.forwarded_tick = evidence.tick;
   // The evidence of a dead-station stage is not of the zone's terminals, and has no blocks.
   for (const TaggedRecord& tagged : as_span(evidence.records).first(zone.terminals.size())) {

@@ -17,6 +17,27 @@ constexpr Duration kMaxExaminationInterval = 3ms;
 
 bool is_expiry(Verdict verdict) { return verdict == Verdict::past_deadline || verdict == Verdict::window_closed; }
 
+/// Returns whether a disconnector may separate a breaker of `substation` from the failed breaker of `zone`.
+bool has_far_disconnector(const ZoneConfig& zone, NodeId substation) {
+  const auto is_own_breaker = [&](TerminalId id) {
+    const auto breaker = std::ranges::find(zone.breakers, id, &ZoneTerminal::terminal);
+    return breaker != zone.breakers.end() && breaker->substation == substation;
+  };
+  return std::ranges::any_of(zone.get_far_breakers(), [&](const FarBreakers& side) {
+    return zone.terminals.front().substation != substation && std::ranges::any_of(side.breakers, is_own_breaker);
+  });
+}
+
+/// Returns the first of the substation's records from `tick` on, or none if it has not measured that far.
+std::span<const TerminalRecord> find_first_records(const StationServices& station, Tick tick) {
+  const Tick last_tick =
+      std::min(station.interlock.get_last_tick(), tick + static_cast<int>(RecordHistory::kTickCount) * 1ms);
+  while (tick < last_tick && station.history.find_records(tick).empty()) {
+    tick += 1ms;
+  }
+  return station.history.find_records(tick);
+}
+
 }  // namespace
 
 CommandExecutor::CommandExecutor(StationServices& station, const AreaConfig& area, const std::vector<LocalZone>& zones,
@@ -122,22 +143,23 @@ CommandExecutor::HeldCommand* CommandExecutor::find_held_command(NodeId master, 
 
 void CommandExecutor::judge_decision(const Issuance& issuance, const ProvenDecision& content, Timestamp now) {
   CommandEntry entry = make_entry(issuance, content, now);
-  entry.verdict = execute_decision(content, now, entry.evidence);
+  const bool must_wait = execute_decision(content, entry);
   HeldCommand* held = find_held_command(issuance.master, content.decision.window.zone);
   const bool is_copy = held != nullptr && held->content.decision.window == content.decision.window &&
                        held->content.epoch == content.epoch;
   const bool is_waiting = is_copy && !held->final_verdict;
-  if (entry.verdict == Verdict::not_persistent) {
+  if (must_wait) {
     if (is_waiting) {
       return;
     }
     if (held == nullptr) {
       held = &held_commands_.emplace_back();
     } else if (!held->final_verdict) {
-      reject_waiting_command(*held, Verdict::not_persistent, now);
+      reject_waiting_command(*held, held->wait_reason, now);
     }
     *held = HeldCommand{
-        issuance, content, now, now, station_.interlock.get_last_tick(), station_.far_ends.get_received_count()};
+        issuance,     content, now, now, station_.interlock.get_last_tick(), station_.far_ends.get_received_count(),
+        entry.verdict};
   } else if (is_waiting && (is_expiry(entry.verdict) || find_execution(content.decision.window) != nullptr)) {
     finish_waiting(*held, entry);
   } else {
@@ -148,7 +170,7 @@ void CommandExecutor::judge_decision(const Issuance& issuance, const ProvenDecis
 
 void CommandExecutor::finish_waiting(HeldCommand& held, CommandEntry& entry) {
   if (is_expiry(entry.verdict) && held.examined_at + kMaxExaminationInterval > std::min(entry.time, entry.deadline)) {
-    entry.verdict = Verdict::not_persistent;
+    entry.verdict = held.wait_reason;
   }
   entry.interlock_wait = {std::max(entry.time - held.verified_at, Duration{})};
   held.final_verdict = entry.verdict;
@@ -172,9 +194,8 @@ void CommandExecutor::process_waiting_commands(Timestamp now) {
     }
     now = station_.endpoint.read_time(now);
     CommandEntry entry = make_entry(held.issuance, held.content, now);
-    entry.verdict = held.content.epoch < get_current_epoch() ? Verdict::stale_epoch
-                                                             : execute_decision(held.content, now, entry.evidence);
-    if (entry.verdict == Verdict::not_persistent) {
+    entry.verdict = Verdict::stale_epoch;
+    if (held.content.epoch >= get_current_epoch() && execute_decision(held.content, entry)) {
       held.examined_at = tick == held.examined_tick ? held.examined_at : now;
       held.examined_tick = tick;
     } else {
@@ -209,7 +230,7 @@ CommandEntry CommandExecutor::make_entry(const Issuance& issuance, const ProvenD
           .was_staged = issuance.was_staged};
 }
 
-Verdict CommandExecutor::execute_decision(const ProvenDecision& content, Timestamp now, Evidence& evidence) {
+Verdict CommandExecutor::verify_command(const ProvenDecision& content, Timestamp now, Evidence& evidence) const {
   const Window& window = content.decision.window;
   const std::optional<std::size_t> zone_index = find_zone_index(window.zone);
   if (!zone_index) {
@@ -222,26 +243,40 @@ Verdict CommandExecutor::execute_decision(const ProvenDecision& content, Timesta
   if (window.start < started_at_ && started_at_ <= now) {
     return Verdict::window_closed;
   }
-  const LocalZone& zone = zones_[*zone_index];
-  if (const Verdict verdict = verify_decision(content, zone, area_.timing, station_, now, evidence);
-      verdict != Verdict::executed) {
-    return verdict;
+  return verify_decision(content, zones_[*zone_index], area_.timing, station_, now, evidence);
+}
+
+bool CommandExecutor::execute_decision(const ProvenDecision& content, CommandEntry& entry) {
+  const Timestamp now = entry.time;
+  entry.verdict = verify_command(content, now, entry.evidence);
+  if (entry.verdict != Verdict::executed) {
+    return false;
   }
+  const Window& window = content.decision.window;
+  const std::size_t zone_index = find_zone_index(window.zone).value();
+  const LocalZone& zone = zones_[zone_index];
   const Timestamp last_timely_time =
       std::min(content.deadline, get_window_close_time(window, *zone.find_settings(content.config_hash), area_.timing));
   station_.far_ends.on_command(window.zone, last_timely_time);
   if (const std::optional<Verdict> error = find_readiness_error(*zone.config, order_receiver_)) {
-    return *error;
+    entry.verdict = *error;
+    return false;
   }
-  if (!station_.interlock.permits_trip(window, evidence, station_.history, station_.far_ends)) {
-    return Verdict::not_persistent;
+  if (!station_.interlock.permits_trip(window, entry.evidence, station_.history, station_.far_ends)) {
+    entry.verdict = Verdict::not_persistent;
+    return true;
   }
-  const Verdict verdict = trip_breakers(*zone.config, content, evidence, now, last_timely_time);
-  check_execution(*zone.config, content, evidence, now);
-  ExecutionHistory& history = executions_[*zone_index];
+  if (has_far_disconnector(*zone.config, station_.config.id) &&
+      find_first_records(station_, entry.evidence.tick).empty()) {
+    entry.verdict = Verdict::position_unproven;
+    return true;
+  }
+  check_execution(*zone.config, content, entry.evidence, now);
+  entry.verdict = trip_breakers(*zone.config, content, entry.evidence, now, last_timely_time);
+  ExecutionHistory& history = executions_[zone_index];
   std::shift_right(history.begin(), history.end(), 1);
-  history.front() = {window, {station_.config.id, verdict, content.epoch, now}};
-  return verdict;
+  history.front() = {window, {station_.config.id, entry.verdict, content.epoch, now}};
+  return false;
 }
 
 void CommandExecutor::check_execution(const ZoneConfig& zone, const ProvenDecision& content, const Evidence& evidence,
@@ -265,10 +300,12 @@ Verdict CommandExecutor::trip_breakers(const ZoneConfig& zone, const ProvenDecis
     failure_initiator_.on_shadow_trip(zone, content.decision, evidence);
     return Verdict::shadow;
   }
-  if (const FarConnection connection = find_far_connection(zone, content.decision, evidence, station_.config,
-                                                           station_.history.find_records(evidence.tick));
-      connection != FarConnection::connected) {
-    return connection == FarConnection::separated ? Verdict::isolated : Verdict::position_unproven;
+  if (has_far_disconnector(zone, station_.config.id)) {
+    const FarConnection connection = find_far_connection(zone, content.decision, evidence, station_.config,
+                                                         find_first_records(station_, evidence.tick));
+    if (connection != FarConnection::connected) {
+      return connection == FarConnection::separated ? Verdict::isolated : Verdict::position_unproven;
+    }
   }
   bool has_blocked = false;
   bool has_tripped = false;

@@ -10,10 +10,15 @@
 namespace wabp {
 
 /// Judges the commands and staged decisions of one area's masters, and trips the breakers once for each window.
-/// A valid command waits for the persistence interlock. It is then judged again in full, so the wait is to authority
-/// and orders what a delay in the network is.
+/// A valid command waits for the persistence interlock, or for the substation's own record of its tick. It is then
+/// judged again in full, so the wait is to authority and orders what a delay in the network is.
 class CommandExecutor {
  public:
+  struct Execution {
+    Window window;
+    TargetResult result;
+  };
+
   CommandExecutor(StationServices& station, const AreaConfig& area, const std::vector<LocalZone>& zones,
                   SubstationAuthority& authority, const OrderReceiver& order_receiver,
                   FailureInitiator& failure_initiator, Timestamp started_at);
@@ -37,18 +42,11 @@ class CommandExecutor {
 
   Epoch get_current_epoch() const { return authority_.get_current_epoch(); }
   bool has_executed_since(Timestamp time) const;
-  /// Returns when the zone at `zone_index` last tripped.
-  Timestamp get_last_execution_time(std::size_t zone_index) const {
-    return executions_[zone_index].front().result.time;
-  }
+  const Execution& get_last_execution(std::size_t zone_index) const { return executions_[zone_index].front(); }
   /// Adds this area's verdict counts and alarms.
   void add_status(SubstationStatus& status) const;
 
  private:
-  struct Execution {
-    Window window;
-    TargetResult result;
-  };
   /// A zone's latest executions, newest first.
   using ExecutionHistory = std::array<Execution, 4>;
 
@@ -67,6 +65,8 @@ class CommandExecutor {
     Tick examined_tick;
     /// FarEndExchange::get_received_count() at the last examination.
     std::uint64_t far_end_record_count = 0;
+    /// The verdict if the deadline passes during the wait.
+    Verdict wait_reason = Verdict::not_persistent;
     /// Once set, the command no longer waits, and this answers its late copies.
     std::optional<Verdict> final_verdict;
   };
@@ -85,11 +85,14 @@ class CommandExecutor {
   void reject_waiting_command(HeldCommand& held, Verdict verdict, Timestamp now);
 
   CommandEntry make_entry(const Issuance& issuance, const ProvenDecision& content, Timestamp now) const;
-  /// Verifies a decision whose epoch is valid, and trips its breakers if the interlock permits that.
-  Verdict execute_decision(const ProvenDecision& content, Timestamp now, Evidence& evidence);
+  /// Verifies a decision whose epoch is valid, and trips its breakers if the interlock permits that. Sets the verdict
+  /// and the evidence of `entry`, and returns whether the command must wait.
+  bool execute_decision(const ProvenDecision& content, CommandEntry& entry);
+  /// Returns Verdict::executed if `content` is valid at `now`.
+  Verdict verify_command(const ProvenDecision& content, Timestamp now, Evidence& evidence) const;
   Verdict trip_breakers(const ZoneConfig& zone, const ProvenDecision& content, const Evidence& evidence, Timestamp now,
                         Timestamp last_timely_time);
-  /// Checks the invariants of a command that has passed every verification.
+  /// Checks the invariants of a command that has passed every verification, before it trips anything.
   void check_execution(const ZoneConfig& zone, const ProvenDecision& content, const Evidence& evidence,
                        Timestamp now) const;
   void report_command(const CommandEntry& entry);

@@ -17,6 +17,11 @@ constexpr Duration kJointSilenceTimeout = 2 * kHeartbeatInterval + 5ms;
 constexpr Duration kMaxReportDelay = 2s;
 constexpr std::size_t kSuspectsPerZone = 16;
 
+/// One end of a branch cannot tell a new fault from the rest of an earlier disturbance.
+std::optional<Tick> find_local_onset(const ZoneConfig& zone, const Window& window) {
+  return is_branch_zone(zone) ? std::nullopt : std::optional(window.start);
+}
+
 }  // namespace
 
 RefusalReporter::RefusalReporter(StationServices& station, const AreaConfig& area, const std::vector<LocalZone>& zones,
@@ -57,10 +62,19 @@ void RefusalReporter::detect_suspect(std::size_t zone_index, Tick tick, std::spa
   for (const std::optional<std::size_t>& index : zones_[zone_index].terminal_indices) {
     zone_records.push_back(index ? &records[*index] : nullptr);
   }
-  if (const RuleResult result = evaluate_zone(zone.id, zone.kind, zone.settings, tick, as_span(zone_records));
-      result.window || result.delayed_start) {
-    add_suspect(zone_index, result.window.value_or(Window{zone.id, 1, tick}), tick);
+  const RuleResult result = evaluate_zone(zone.id, zone.kind, zone.settings, tick, as_span(zone_records));
+  const Window window = result.window.value_or(Window{zone.id, 1, result.delayed_start.value_or(tick)});
+  if ((result.window || result.delayed_start) &&
+      !is_pickup_executed(zone_index, tick, find_local_onset(zone, window))) {
+    add_suspect(zone_index, window, tick);
   }
+}
+
+bool RefusalReporter::is_pickup_executed(std::size_t zone_index, Tick start, std::optional<Tick> onset) const {
+  const auto& [window, result] = executor_.get_last_execution(zone_index);
+  const Duration window_length = area_.timing.window_length;
+  return start <= result.time ? window.start <= start + window_length
+                              : onset == window.start && start <= result.time + 2 * window_length;
 }
 
 void RefusalReporter::add_suspect(std::size_t zone_index, const Window& window, Tick tick) {
@@ -74,7 +88,8 @@ void RefusalReporter::add_suspect(std::size_t zone_index, const Window& window, 
   covered_until = to_tick(close_at);
   coverage_.on_suspect({tick, covered_until});
   suspects_.push_back({zone_index, suspect_window, close_at, std::ranges::max(masters_heard_at_) + kHeartbeatTimeout,
-                       get_clock_error(), station_.clock_monitor.is_good() && tick >= repeated_until_});
+                       get_clock_error(), station_.clock_monitor.is_good() && tick >= repeated_until_,
+                       find_local_onset(*zones_[zone_index].config, window)});
 }
 
 Duration RefusalReporter::get_clock_error() const {
@@ -137,9 +152,10 @@ void RefusalReporter::on_heartbeat(const Envelope& envelope, const MasterHeartbe
 
 void RefusalReporter::on_timer(Timestamp now, Timestamp drained_until) {
   std::erase_if(suspects_, [&](const FaultCandidate& suspect) {
-    // A pickup this close to an execution belongs to the fault that was tripped.
-    const Timestamp executed_at = executor_.get_last_execution_time(suspect.zone_index);
-    if (std::chrono::abs(executed_at - suspect.window.start) <= 2 * area_.timing.window_length) {
+    if (is_pickup_executed(suspect.zone_index, suspect.window.start, suspect.onset)) {
+      // The execution reports no later fault, so the next pickup needs a suspect of its own.
+      Tick& covered_until = covered_until_[suspect.zone_index];
+      covered_until = covered_until == to_tick(suspect.close_at) ? std::min(covered_until, last_tick_) : covered_until;
       return true;
     }
     if (drained_until < std::min(suspect.report_at, get_silence_deadline())) {
@@ -176,7 +192,11 @@ void RefusalReporter::refuse_suspect(const FaultCandidate& suspect, Timestamp no
     refusal.reason = RefusalReason::bad_quality;
   }
   refusal.window.start = to_tick(suspect.window.start - suspect.clock_error);
-  const Timestamp final_at = std::max(refusal.window.start + get_deferral_time(area_.timing),
+  const ZoneConfig& zone = *zones_[suspect.zone_index].config;
+  const Duration deferral_time =
+      std::max(get_zone_deferral_time(zone.settings, area_.timing),
+               get_zone_deferral_time(zone.alternate_settings.value_or(zone.settings), area_.timing));
+  const Timestamp final_at = std::max(refusal.window.start + deferral_time,
                                       now - get_clock_error() + kAnnouncementTime + area_.timing.command_deadline);
   station_.log.append_entry(RefusalEntry{station_.config.id, refusal, final_at});
   coverage_.on_own_report(to_tick(suspect.close_at - suspect.clock_error));

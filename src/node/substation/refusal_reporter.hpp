@@ -36,10 +36,14 @@ class RefusalReporter {
     Duration clock_error{};
     /// The clock has been trusted since then, and the ticks were no repetition.
     bool is_date_reliable = false;
+    /// The start that the fault rule gives, if the substation's own records identify the fault.
+    std::optional<Tick> onset;
   };
 
   void detect_suspect(std::size_t zone_index, Tick tick, std::span<const TerminalRecord> records);
   void add_suspect(std::size_t zone_index, const Window& window, Tick tick);
+  /// Returns whether the zone's last execution is that of a pickup from `start`; see FaultCandidate::onset.
+  bool is_pickup_executed(std::size_t zone_index, Tick start, std::optional<Tick> onset) const;
   /// Returns when the masters' silence becomes too long to be explained by lost heartbeats.
   Timestamp get_silence_deadline() const;
   void update_shared_zones(std::size_t master_index, const MasterHeartbeat& heartbeat);

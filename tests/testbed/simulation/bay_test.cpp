@@ -54,6 +54,14 @@ class BayFault : public testing::Test {
     edit_grid("lines.csv", "ASH_L0,BEL400,,400,115,3.2,37,520,30,110", "ASH_L0,BEL400,,400,5,0.14,1.6,23,1.3,4.8");
   }
 
+  /// Gives the far end of ASH-CAR two breakers and a disconnector.
+  void add_far_disconnector() {
+    edit_grid("lines.csv", "ASH_N1,CAR400", "ASH_N1,CAR_L");
+    edit_grid("buses.csv", "ASH_L0", "CAR_N,Carver,400,0,0\nCAR_L,Carver,400,0,0\nCAR400B,Carver,400,50,10\nASH_L0");
+    edit_grid("breakers.csv", "DS01",
+              "CB31,CAR400,CAR_N,breaker,,\nCB32,CAR_N,CAR400B,breaker,,\nDS31,CAR_N,CAR_L,disconnector,,\nDS01");
+  }
+
   /// Events that leave BEL400 without load and infeed.
   static constexpr std::string_view kUnloadingEvents =
       "{at_ms = 100, action = 'switch', state = 'open', name = 'ASH-BEL-2 at BEL400'},"
@@ -92,14 +100,27 @@ TEST_F(BayFault, StubIsRefusedWhileItsOpenDisconnectorReadsClosed) {
 }
 
 TEST_F(BayFault, BreakerFailureSparesAFarEndBehindItsOpenDisconnector) {
-  // Gives the far end of ASH-CAR two breakers and a disconnector.
-  edit_grid("lines.csv", "ASH_N1,CAR400", "ASH_N1,CAR_L");
-  edit_grid("buses.csv", "ASH_L0", "CAR_N,Carver,400,0,0\nCAR_L,Carver,400,0,0\nCAR400B,Carver,400,50,10\nASH_L0");
-  edit_grid("breakers.csv", "DS01",
-            "CB31,CAR400,CAR_N,breaker,,\nCB32,CAR_N,CAR400B,breaker,,\nDS31,CAR_N,CAR_L,disconnector,,\nDS01");
+  add_far_disconnector();
   simulate_fault("name = 'DS31'", "element_name = 'ASH-BEL-1', stuck_breaker_name = 'CB02'");
   EXPECT_EQ(outcome, FaultOutcome::on_time);
   EXPECT_THAT(tripped_breakers, UnorderedElementsAre("CB01", "CB02", "ASH-BEL-1 at BEL400", "CB03"));
+  EXPECT_THAT(violations, IsEmpty());
+}
+
+TEST_F(BayFault, BreakerFailureTripsAFarEndThatGetsTheCommandBeforeItsOwnRecords) {
+  for (const bool has_far_disconnector : {false, true}) {
+    if (has_far_disconnector) {
+      add_far_disconnector();
+    }
+    for (int pause_ms = 720; pause_ms <= 732; pause_ms += 3) {
+      later_outcomes.clear();
+      simulate_fault_after(
+          fmt::format("{{at_ms = {}, action = 'pause', target = 'Carver', duration_ms = 8}}", pause_ms),
+          "element_name = 'ASH-BEL-1', type = 'ag', stuck_breaker_name = 'CB02'");
+      EXPECT_THAT(later_outcomes, testing::ElementsAre(FaultOutcome::on_time))
+          << has_far_disconnector << " " << pause_ms;
+    }
+  }
   EXPECT_THAT(violations, IsEmpty());
 }
 

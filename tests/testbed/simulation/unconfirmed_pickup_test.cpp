@@ -64,5 +64,25 @@ TEST(UnconfirmedPickup, StandsIfNoMasterRan) {
   EXPECT_EQ(counts.superseded, 0);
 }
 
+TEST(UnconfirmedPickup, RecloseJustAfterAnExecutionIsRefusedWhileNoMasterRuns) {
+  for (const std::string_view element : {"line", "bus", "transformer"}) {
+    for (const int dead_time_ms : {25, 60, 100}) {
+      const Scenario scenario = parse_scenario(fmt::format(R"(
+duration_ms = 2500
+grid.substations = 8
+network.delay_ms = [2, 6]
+event = [{{at_ms = 500, action = "fault", element = "{}", type = "abc", local_clear_ms = 60, reclose_after_ms = {}, permanent = true}},
+         {{at_ms = 540, action = "kill", target = "masters"}}, {{at_ms = 1500, action = "restart", target = "masters"}}]
+)",
+                                                           element, dead_time_ms),
+                                               "reclose.toml");
+      const Report report = check_run(simulate_scenario(scenario, make_plan(scenario)).record);
+      EXPECT_THAT(report.violations, testing::IsEmpty()) << element << " " << dead_time_ms;
+      EXPECT_EQ(report.faults.at(0).outcome, FaultOutcome::on_time);
+      EXPECT_EQ(report.faults.at(0).later_stages.at(0).refusal_reason, RefusalReason::no_holder);
+    }
+  }
+}
+
 }  // namespace
 }  // namespace wabp
