@@ -38,6 +38,20 @@ std::span<const TerminalRecord> find_first_records(const StationServices& statio
   return station.history.find_records(tick);
 }
 
+/// Returns why the far end of a breaker-failure stage trips nothing, or nullopt.
+std::optional<Verdict> find_far_end_verdict(const StationServices& station, const ZoneConfig& zone,
+                                            const Decision& decision, const Evidence& evidence) {
+  if (!has_far_disconnector(zone, station.config.id)) {
+    return std::nullopt;
+  }
+  const FarConnection connection =
+      find_far_connection(zone, decision, evidence, station.config, find_first_records(station, evidence.tick));
+  if (connection == FarConnection::connected) {
+    return std::nullopt;
+  }
+  return connection == FarConnection::separated ? Verdict::isolated : Verdict::position_unproven;
+}
+
 }  // namespace
 
 CommandExecutor::CommandExecutor(StationServices& station, const AreaConfig& area, const std::vector<LocalZone>& zones,
@@ -300,12 +314,8 @@ Verdict CommandExecutor::trip_breakers(const ZoneConfig& zone, const ProvenDecis
     failure_initiator_.on_shadow_trip(zone, content.decision, evidence);
     return Verdict::shadow;
   }
-  if (has_far_disconnector(zone, station_.config.id)) {
-    const FarConnection connection = find_far_connection(zone, content.decision, evidence, station_.config,
-                                                         find_first_records(station_, evidence.tick));
-    if (connection != FarConnection::connected) {
-      return connection == FarConnection::separated ? Verdict::isolated : Verdict::position_unproven;
-    }
+  if (const std::optional<Verdict> verdict = find_far_end_verdict(station_, zone, content.decision, evidence)) {
+    return *verdict;
   }
   bool has_blocked = false;
   bool has_tripped = false;

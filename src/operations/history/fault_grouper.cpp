@@ -1,10 +1,7 @@
 #include "operations/history/fault_grouper.hpp"
 
 #include <algorithm>
-#include <boost/range/adaptor/reversed.hpp>
 #include <map>
-
-#include "protection/rule/fault_rule.hpp"
 
 namespace wabp {
 namespace {
@@ -99,39 +96,33 @@ bool is_refused_without(const WindowList& row, NodeId substation) {
          std::ranges::any_of(row, names_substation);
 }
 
-/// A fault at a silent station refuses each of its zones again and again. Moves the unbroken series of such rows from
-/// the onset of a decided dead-station stage into the stage's row. A refused stage does not prove a single fault.
+/// A fault at a silent station refuses each of its zones again and again. Moves those rows into that of the latest
+/// decided dead-station stage whose onset they follow. A refused stage does not prove that they have one cause.
 void join_dead_station_rows(RowMembers& rows) {
-  WindowList ordered_rows;
-  std::ranges::transform(rows, std::back_inserter(ordered_rows), &RowMembers::value_type::first);
-  std::ranges::sort(ordered_rows, {}, [](const FaultHistory* row) { return get_sort_key(row->window); });
-  for (const FaultHistory* stage : boost::adaptors::reverse(ordered_rows)) {
-    const ZoneConfig* zone = stage->window.stage == kDeadStationStage && stage->decision_copy_count > 0
-                                 ? stage->catalog->find_zone(stage->window.zone)
+  std::vector<std::pair<const FaultHistory*, const DeadStationConfig*>> stages;
+  for (const auto& [row, members] : rows) {
+    const ZoneConfig* zone = row->window.stage == kDeadStationStage && row->decision_copy_count > 0
+                                 ? row->catalog->find_zone(row->window.zone)
                                  : nullptr;
-    if (zone == nullptr || !zone->dead_station) {
-      continue;
+    if (zone != nullptr && zone->dead_station) {
+      stages.emplace_back(row, &*zone->dead_station);
     }
-    const TimingSettings& timing = stage->catalog->get_area().timing;
-    // get_context_range() limits the distances.
-    const Timestamp earliest_start = stage->window.start -
-                                     std::min<Duration>(zone->dead_station->delay, kMaxContinuationTime) -
-                                     timing.window_length;
-    Timestamp series_end = stage->window.start + timing.window_length;
-    for (const FaultHistory* row : ordered_rows) {
-      const auto members = rows.find(row);
-      if (members == rows.end() || row->window.stage != 1 || row->window.start < earliest_start ||
-          row->window.start >
-              std::min<Timestamp>(series_end + kCheckpointInterval, stage->window.start + kMaxContinuationTime) ||
-          !is_refused_without(members->second, zone->dead_station->substation)) {
-        continue;
+  }
+  std::ranges::sort(stages, std::greater(), [](const auto& stage) { return get_sort_key(stage.first->window); });
+  for (const auto& [stage, station] : stages) {
+    // What precedes a restart of the delay may be another fault. get_context_range() limits the distance.
+    const Timestamp earliest_start = stage->window.start - std::min<Duration>(station->delay, kMaxContinuationTime) -
+                                     stage->catalog->get_area().timing.window_length;
+    for (auto row = rows.begin(); row != rows.end();) {
+      const Window& window = row->first->window;
+      if (window.stage == 1 && window.start >= earliest_start &&
+          window.start <= stage->window.start + kMaxContinuationTime &&
+          is_refused_without(row->second, station->substation)) {
+        std::ranges::copy(row->second, std::back_inserter(rows.at(stage)));
+        row = rows.erase(row);
+      } else {
+        ++row;
       }
-      const ZoneConfig* row_zone = row->catalog->find_zone(row->window.zone);
-      series_end = std::max(series_end,
-                            get_window_close_time(members->second.back()->window,
-                                                  row_zone != nullptr ? row_zone->settings : ZoneSettings{}, timing));
-      std::ranges::copy(members->second, std::back_inserter(rows.at(stage)));
-      rows.erase(members);
     }
   }
 }

@@ -124,9 +124,9 @@ TEST_F(DeadStationRows, RefusedStageLeavesEachFaultItsRow) {
 }
 
 TEST_F(DeadStationRows, DecidedStageIncludesOnlyTheRefusalsOfItsFaultAndIsListedAtTheirTimes) {
-  LogContents log = make_station_refusals({750, 1000, 1090, 1180, 1270, 1360, 1450, 1800});
+  LogContents log = make_station_refusals({750, 1000, 1090, 1180, 1270, 1360, 1450, 2300});
   log.entries.emplace_back(DecisionEntry{.master = kPrimary, .decision = {.window = stage_window}});
-  expect_rows(log, {"7-1-750", "9-3-1250", "7-1-1800"});
+  expect_rows(log, {"7-1-750", "9-3-1250", "7-1-2300"});
   for (const Tick first : {Tick{950ms}, Tick{1400ms}}) {
     EXPECT_THAT(list_ids(list_faults({.first = first, .last = first + 100ms})), testing::ElementsAre("9-3-1250"));
   }
