@@ -5,6 +5,7 @@
 
 #include "common/core/errors.hpp"
 #include "planning/scl/mapping_notes.hpp"
+#include "planning/scl/wiring_conflicts.hpp"
 #include "platform/adapters/equipment.hpp"
 
 namespace wabp {
@@ -14,19 +15,6 @@ namespace {
 double get_scale(const MappedSignal& mapped) {
   const double unit = mapped.target.kind == SignalKind::voltage ? 1e-2 : 1e-3;
   return (mapped.is_reversed ? -1 : 1) * mapped.signal.get_member().scale_factor.value_or(unit) / unit;
-}
-
-/// Returns the scale of the channel at `first_index` of `sv_id`, if `input` has that channel.
-std::optional<double> find_scale(const SampledValuesInput& input, const std::string& sv_id, std::size_t first_index) {
-  const std::size_t own_index = input.first_index.value_or(input.bus ? 4 : 0);
-  if (input.sv_id == sv_id && own_index == first_index) {
-    return input.scale;
-  }
-  if (input.second_sv_id.value_or(input.sv_id) == sv_id &&
-      input.second_first_index.value_or(own_index) == first_index) {
-    return input.second_scale.value_or(input.scale);
-  }
-  return std::nullopt;
 }
 
 GoosePositionInput make_position_input(const MappedSignal& mapped) {
@@ -55,6 +43,13 @@ class EquipmentImporter {
     });
     check_required_signals(equipment);
     assign_interfaces(equipment);
+    if (!options_.replaces_scales) {
+      for (const auto& [target, problem] : find_wiring_conflicts(config_, equipment)) {
+        if (const MappedSignal* mapped = mapping_.find_signal(target)) {
+          add_error(*mapped, problem + ", or pass --replace-scales if the configuration is wrong");
+        }
+      }
+    }
     if (!errors_.empty()) {
       throw InputError(fmt::format("{} cannot be imported:\n{}", model_.file_name, fmt::join(errors_, "\n")));
     }
@@ -147,17 +142,6 @@ class EquipmentImporter {
     }
     if (first_index > std::numeric_limits<std::uint8_t>::max()) {
       add_error(mapped, fmt::format("it is value {} of {}; expected at most 255", first_index, block.data_set));
-    }
-    if (!config_.equipment.sampled_values || options_.replaces_scales) {
-      return;
-    }
-    for (const SampledValuesInput& input : config_.equipment.sampled_values->inputs) {
-      const std::optional<double> scale = find_scale(input, block.id, first_index);
-      if ((input.bus ? input.bus : input.terminal) == mapped.target.name && scale && scale != get_scale(mapped)) {
-        add_error(mapped, fmt::format("its scale would change from {} to {}. Correct its polarity, or pass "
-                                      "--replace-scales if the configuration is wrong",
-                                      *scale, get_scale(mapped)));
-      }
     }
   }
 

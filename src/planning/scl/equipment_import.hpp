@@ -9,8 +9,9 @@ struct EquipmentImportOptions {
   /// Each defaults to the interface in the existing tables, and the second one to the first.
   std::string interface;
   std::string goose_interface;
-  /// Permits another scale for a channel that the existing tables have. It is off because commissioning or a revision
-  /// of the plan may have corrected a polarity that the mapping still has wrong; see journal/scd-import.md.
+  /// Permits another scale for a configured CT core or VT, and another device for a configured source. It is off
+  /// because commissioning or a revision of the plan may have changed a polarity or a name that the mapping still has;
+  /// see journal/scd-import.md.
   bool replaces_scales = false;
 };
 

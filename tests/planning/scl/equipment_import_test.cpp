@@ -132,6 +132,39 @@ TEST_F(EquipmentImportTest, RevertsNoCorrectedPolarityWithoutTheOption) {
   EXPECT_EQ(import_example().equipment.sampled_values->inputs[1].second_scale, -10);
 }
 
+TEST_F(EquipmentImportTest, RevertsNoCorrectedPolarityOfACoreInAnotherStreamOrAtAnotherIndex) {
+  const EquipmentConfig imported = import_example().equipment;
+  for (const bool is_other_stream : {false, true}) {
+    config.equipment = imported;
+    SampledValuesInput& input = config.equipment.sampled_values->inputs[2];
+    input.sv_id = is_other_stream ? "FORMER_MUA" : input.sv_id;
+    input.first_index = is_other_stream ? input.first_index : 30;
+    EXPECT_EQ(get_error(), "no error");
+    input.scale = 1;
+    EXPECT_THAT(get_error(), HasSubstr(R"(m.csv:9: current "L3 at Calder 220kV": its scale would change from 1 to)"));
+  }
+}
+
+TEST_F(EquipmentImportTest, AcceptsExchangedCoresThatKeepTheirScales) {
+  config.equipment = import_example().equipment;
+  replace_text(mapping, "Q01/BC1,reversed,CAL_MUB", "Q01/BC1,normal,CAL_MUA");
+  replace_text(mapping, "Q01/BC1,normal,CAL_MUA", "Q01/BC1,reversed,CAL_MUB");
+  EXPECT_EQ(import_example().equipment.sampled_values->inputs[1].scale, -10);
+}
+
+TEST_F(EquipmentImportTest, AMappingWithOutdatedNamesExchangesNoSourceWithoutTheOption) {
+  config.equipment = import_example().equipment;
+  boost::replace_all(mapping, "L2 at", "LX at");
+  boost::replace_all(mapping, "L3 at", "L2 at");
+  boost::replace_all(mapping, "LX at", "L3 at");
+  const std::string error = get_error();
+  for (const std::string signal : {"current", "second_core", "breaker", "trip_output"}) {
+    EXPECT_THAT(error, HasSubstr(signal + R"( "L3 at Calder 220kV": its source is configured for "L2 at Calder)"));
+  }
+  options.replaces_scales = true;
+  EXPECT_EQ(get_error(), "no error");
+}
+
 TEST_F(EquipmentImportTest, NamesEachOptionalSignalThatIsNotMapped) {
   config.equipment = import_example().equipment;
   replace_text(mapping, "CAL/D1/Q02/BC1,reversed,CAL_MUB", "");

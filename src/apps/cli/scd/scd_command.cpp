@@ -81,7 +81,9 @@ CommandHandler configure_scd(CLI::App& parser) {
       ->needs(mapping);
   parser.add_option("--goose-interface", import_options.goose_interface, "That of GOOSE, if it is another")
       ->needs(mapping);
-  parser.add_flag("--replace-scales", import_options.replaces_scales, "Let a configured input get another polarity")
+  parser
+      .add_flag("--replace-scales", import_options.replaces_scales,
+                "Let a configured input get another polarity, or a source another device")
       ->needs(mapping);
   parser.add_flag("--write", options->writes_config, "Store the tables in --config instead of printing them")
       ->needs(mapping);
