@@ -6,18 +6,29 @@
 namespace wabp {
 namespace {
 
-/// True for a zone that was renamed, or that gained or lost terminals. Only release 0.5.0 let a branch do the latter.
-bool is_revision(const ZoneConfig& stored, const ZoneConfig& current) {
-  if (stored.kind != current.kind) {
+bool have_common_terminal(const ZoneConfig& first, const ZoneConfig& second) {
+  return std::ranges::find_first_of(first.terminals, second.terminals) != first.terminals.end();
+}
+
+/// True for a zone that was renamed, or whose terminals changed. `match` is the zone of `current` with the id of
+/// `stored`.
+bool is_revision(const ZoneConfig& stored, const ZoneConfig& match, const Catalog& current) {
+  if (stored.kind != match.kind) {
     return false;
   }
-  if (stored.dead_station && current.dead_station) {
-    return stored.dead_station->substation == current.dead_station->substation;
+  if (stored.dead_station && match.dead_station) {
+    return stored.dead_station->substation == match.dead_station->substation;
   }
+  const bool has_same_substations = get_substations(stored.terminals) == get_substations(match.terminals);
   if (stored.kind == ZoneKind::bus) {
-    return get_substations(stored.terminals) == get_substations(current.terminals);
+    return has_same_substations;
   }
-  return std::ranges::find_first_of(stored.terminals, current.terminals) != stored.terminals.end();
+  // Revisions can renew the terminals at every end of a branch, but pass none of them to another branch.
+  return have_common_terminal(stored, match) ||
+         (is_branch_kind(stored.kind) && has_same_substations &&
+          std::ranges::none_of(current.zones, [&](const ZoneConfig& zone) {
+            return is_branch_kind(zone.kind) && have_common_terminal(stored, zone);
+          }));
 }
 
 /// Returns whether `current` is from a diverged copy of the plan in which the plant of `stored` has another id or
@@ -36,7 +47,7 @@ std::optional<std::string> find_identity_conflict(const Catalog& stored, const C
   for (const ZoneConfig& zone : stored.zones) {
     const auto match = std::ranges::find(current.zones, zone.id, &ZoneConfig::id);
     const bool is_present = match != current.zones.end();
-    if (is_same_plan ? is_present && !is_revision(zone, *match)
+    if (is_same_plan ? is_present && !is_revision(zone, *match, current)
                      : !is_present || match->name != zone.name || match->area != zone.area ||
                            match->terminals != zone.terminals) {
       return fmt::format(R"(zone {} is "{}" in this log (plan_id {}), but {} in the configuration (plan_id {}))",
