@@ -118,7 +118,7 @@ class BusbarFinder {
       for (const auto& [disconnector, busbar] : nodes_[bay].neighbors) {
         links.push_back({busbar, disconnector});
       }
-      std::ranges::sort(links, {}, [&](const BusbarLink& link) { return grid_.buses[link.busbar].name; });
+      std::ranges::sort(links, {}, [&](const BusbarLink& link) { return get_sort_key(grid_.buses[link.busbar]); });
       for (const BusIndex member : nodes_[bay].members) {
         links_[member] = links;
       }

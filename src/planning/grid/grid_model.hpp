@@ -67,9 +67,18 @@ struct Bus {
   CurrentTransformer feeder_ct;
   /// Set if the input lists a load, generator or converter at the bus without its power. It needs a feeder terminal.
   std::optional<bool> has_idle_feeder;
+  /// Set by a revision where the names alone would change a main bus, or the order of a double busbar. Where the layout
+  /// leaves that choice, the lower index comes first.
+  std::optional<std::uint32_t> sort_index;
 };
 BOOST_DESCRIBE_STRUCT(Bus, (),
-                      (name, substation, base_kv, load_pu, shunt_pu, initial_voltage_pu, feeder_ct, has_idle_feeder))
+                      (name, substation, base_kv, load_pu, shunt_pu, initial_voltage_pu, feeder_ct, has_idle_feeder,
+                       sort_index))
+
+using BusSortKey = std::pair<std::uint32_t, std::string_view>;
+
+/// Orders the busbars of a double busbar.
+inline BusSortKey get_sort_key(const Bus& bus) { return {bus.sort_index.value_or(0), bus.name}; }
 
 /// A pi section. The negative-sequence values equal the positive-sequence values.
 struct BranchSection {

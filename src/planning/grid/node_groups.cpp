@@ -93,10 +93,11 @@ class DisconnectorForest {
   }
 
   /// A node between a breaker and its isolator ranks lowest. The rank does not depend on the order of rows.
-  [[nodiscard]] std::tuple<bool, std::size_t, std::string_view> get_busbar_rank(BusIndex bus) const {
+  [[nodiscard]] std::tuple<bool, std::size_t, std::int64_t, std::string_view> get_busbar_rank(BusIndex bus) const {
     const Node& node = nodes_[bus];
     return {node.disconnectors.size() != 1 || node.breaker_count != 1 || has_feeder_[bus],
-            node.disconnectors.size() + node.breaker_count, grid_.buses[bus].name};
+            node.disconnectors.size() + node.breaker_count, -std::int64_t{grid_.buses[bus].sort_index.value_or(0)},
+            grid_.buses[bus].name};
   }
 
   const GridModel& grid_;
@@ -147,7 +148,7 @@ NodeGroups::NodeGroups(const GridModel& grid)
     if (group.busbars.empty()) {
       forest.resolve_group(group);
     } else {
-      std::ranges::sort(group.busbars, {}, [&](BusIndex bus) { return grid.buses[bus].name; });
+      std::ranges::sort(group.busbars, {}, [&](BusIndex bus) { return get_sort_key(grid.buses[bus]); });
       group.main_bus = group.busbars[0];
     }
   }

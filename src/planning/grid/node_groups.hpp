@@ -16,7 +16,7 @@ struct NodeGroup {
   std::vector<BusIndex> feeder_buses;
   /// The disconnectors in series from `branch_end` to `main_bus`.
   std::vector<SwitchIndex> line_disconnectors;
-  /// Of a double busbar, in the order of their names, so `main_bus` is first. Sections that breakers join are in one
+  /// Of a double busbar, in the order of get_sort_key(), so `main_bus` is first. Sections that breakers join are in one
   /// group, and those breakers are couplers.
   std::vector<BusIndex> busbars;
 };

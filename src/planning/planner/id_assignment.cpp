@@ -153,7 +153,8 @@ class IdAssignment {
       ids_.zones.push_back(zone);
       ids_.plant_tags.push_back(registry_.buses[index].plant_tag);
     }
-    assign_breakers();
+    ids_.breakers = assign_switches(SwitchKind::breaker, registry_.breakers);
+    ids_.disconnectors = assign_switches(SwitchKind::disconnector, registry_.disconnectors);
     assign_terminals();
   }
 
@@ -246,27 +247,31 @@ class IdAssignment {
   static void check_renamed_branch(const BranchIdentity& known, const BranchIdentity& current) {
     if (known.kind != current.kind || known.buses != current.buses) {
       throw IdError(fmt::format(
-          R"(--rename: "{}" {} than the element it replaces, so it is a new element and needs new ids. Omit this )"
-          "--rename, after lifting the old element's blocks and deleting its override. If the substation or bus of an "
+          R"(--rename: "{}" {} than the element it replaces, so it is a new element and needs new ids. Rename it )"
+          "in a revision of its own, or omit this --rename after lifting the old element's blocks and deleting its "
+          "override. If the substation or bus of an "
           "end only has a new name, pass --rename for that too",
           known.name, known.kind != current.kind ? "is of another kind" : "has other ends"));
     }
   }
 
-  void assign_breakers() {
-    std::vector<BreakerIdentity> identities = registry_.breakers.value_or(std::vector<BreakerIdentity>());
+  /// Returns the index in `registered` of each switch of `kind`.
+  std::map<SwitchIndex, std::uint32_t> assign_switches(SwitchKind kind,
+                                                       std::optional<std::vector<SwitchIdentity>>& registered) {
+    std::vector<SwitchIdentity> identities = registered.value_or(std::vector<SwitchIdentity>());
     IdentityIndex index(
-        identities, +[](const BreakerIdentity& breaker) { return std::pair(breaker.name, breaker.substation); });
+        identities, +[](const SwitchIdentity& device) { return std::pair(device.name, device.substation); });
+    std::map<SwitchIndex, std::uint32_t> indices;
     for (SwitchIndex switch_index = 0; switch_index < plan_.grid.switches.size(); ++switch_index) {
-      if (const Switch& device = plan_.grid.switches[switch_index]; device.kind == SwitchKind::breaker) {
-        ids_.breakers[switch_index] =
-            index.claim_identity({device.name, ids_.nodes[plan_.grid.buses[device.buses[0]].substation]},
-                                 [](BreakerIdentity& /*breaker*/) {});
+      if (const Switch& device = plan_.grid.switches[switch_index]; device.kind == kind) {
+        indices[switch_index] = index.claim_identity(
+            {device.name, ids_.nodes[plan_.grid.buses[device.buses[0]].substation]}, [](SwitchIdentity& /*device*/) {});
       }
     }
     if (!identities.empty()) {
-      registry_.breakers = std::move(identities);
+      registered = std::move(identities);
     }
+    return indices;
   }
 
   std::optional<SwitchgearIdentity> identify_switchgear(const PlanTerminal& terminal, const NodeGroups& groups) const {
@@ -357,6 +362,8 @@ void reset_permanent_ids(Plan& plan) {
 
 std::string compute_plan_id(const Plan& plan) {
   OrderedJson content = encode_json(plan.registry);
+  // No node file has these ids, and release 0.7.0 assigned none.
+  content.erase("disconnectors");
   for (const ZoneConfig& zone : plan.zones) {
     content["zone_areas"].push_back(zone.area);
   }

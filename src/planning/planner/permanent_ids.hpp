@@ -54,11 +54,11 @@ struct BranchIdentity {
 };
 BOOST_DESCRIBE_STRUCT(BranchIdentity, (), (name, kind, buses, zone, plant_tag))
 
-struct BreakerIdentity {
+struct SwitchIdentity {
   std::string name;
   NodeId substation{};
 };
-BOOST_DESCRIBE_STRUCT(BreakerIdentity, (), (name, substation))
+BOOST_DESCRIBE_STRUCT(SwitchIdentity, (), (name, substation))
 
 /// The switchgear on both sides of a terminal. When a breaker or a feeder joins or leaves a junction, all terminals
 /// around it get new ids. So a master with an old file finds no records of a zone whose boundary has changed.
@@ -123,11 +123,15 @@ struct IdRegistry {
   /// See ZoneConfig::has_gained_breaker.
   std::optional<std::vector<ZoneId>> zones_with_gained_breakers;
   /// The breakers of GridModel::switches. Their indices are permanent.
-  std::optional<std::vector<BreakerIdentity>> breakers;
+  std::optional<std::vector<SwitchIdentity>> breakers;
+  /// Likewise its disconnectors.
+  std::optional<std::vector<SwitchIdentity>> disconnectors;
+  /// The old and the new name of each --rename of the latest revision that had any.
+  std::optional<std::vector<std::array<std::string, 2>>> last_renames;
 };
 BOOST_DESCRIBE_STRUCT(IdRegistry, (),
                       (plan_id, substations, areas, buses, branches, terminals, zone_moves, removed_zones,
-                       zones_with_gained_breakers, breakers))
+                       zones_with_gained_breakers, breakers, disconnectors, last_renames))
 
 inline std::span<const RemovedZone> get_removed_zones(const IdRegistry& registry) {
   return registry.removed_zones ? std::span(*registry.removed_zones) : std::span<const RemovedZone>();
@@ -144,6 +148,8 @@ struct PermanentIds {
   std::vector<std::optional<std::uint32_t>> plant_tags;
   /// For each switch that is a breaker, its index in IdRegistry::breakers.
   std::map<SwitchIndex, std::uint32_t> breakers;
+  /// For each other switch, its index in IdRegistry::disconnectors.
+  std::map<SwitchIndex, std::uint32_t> disconnectors;
 
   NodeId get_id(NodeId index) const { return nodes[to_underlying(index)]; }
   AreaId get_id(AreaId index) const { return areas[to_underlying(index)]; }

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -90,6 +91,10 @@ struct Plan {
   /// One for each branch, then one for each bus, then a breaker-failure zone for each terminal, then any dead-station
   /// zones.
   std::vector<ZoneConfig> zones;
+  /// The zones whose override gave `trip_delay_ms` in `settings`, and in `alternate_settings`. Such a delay stays when
+  /// the default changes, even if the two are equal.
+  std::set<ZoneId> zones_with_own_delay;
+  std::set<ZoneId> zones_with_own_alternate_delay;
   /// For each bus, the zone that contains it. The bus's own zone is empty unless it is that one.
   std::vector<ZoneId> bus_zones;
   /// For each substation, the zones that can trip and have a terminal or a breaker in it, in ascending order.

@@ -160,6 +160,35 @@ AreaLayout read_layout(const JsonReader& area, const NameTable& substations, con
   return layout;
 }
 
+void read_zone_overrides(const JsonReader& root, Plan& plan) {
+  // Releases up to 0.6.0 wrote neither of these keys, and every setting of an override whether it was given or not.
+  const bool has_expanded_overrides = !root.has_member("dead_stations") && !root.has_member("protection");
+  const auto gives_delay = [&](const JsonReader& settings) {
+    return settings.has_member("trip_delay_ms") &&
+           (!has_expanded_overrides || settings.get_size() < encode_json(ZoneSettings{}).size());
+  };
+  for (const JsonReader& entry : root.get_member("zone_overrides").get_elements()) {
+    entry.check_value(entry.get_size() == (entry.has_member("alternate_settings") ? 3 : 2),
+                      "only the keys zone, settings and optionally alternate_settings");
+    const JsonReader name = entry.get_member("zone");
+    const auto zone = std::ranges::find(plan.zones, name.decode_value<std::string>(), &ZoneConfig::name);
+    name.check_value(zone != plan.zones.end(), "the name of a zone");
+    const auto read_values = [&](const char* key, std::set<ZoneId>& zones_with_delay) {
+      const JsonReader json = entry.get_member(key);
+      const ZoneSettings settings = json.decode_value(zone->settings);
+      validate_settings(settings, json.get_location());
+      if (gives_delay(json)) {
+        zones_with_delay.insert(zone->id);
+      }
+      return settings;
+    };
+    zone->settings = read_values("settings", plan.zones_with_own_delay);
+    if (entry.has_member("alternate_settings")) {
+      zone->alternate_settings = read_values("alternate_settings", plan.zones_with_own_alternate_delay);
+    }
+  }
+}
+
 void read_settings(const JsonReader& root, Plan& plan) {
   plan.constraints = root.get_member("constraints").decode_value<PlanConstraints>();
   root.get_member("constraints")
@@ -191,19 +220,7 @@ void read_settings(const JsonReader& root, Plan& plan) {
       set_dead_station_delay(plan, delay);
     }
   }
-  for (const JsonReader& entry : root.get_member("zone_overrides").get_elements()) {
-    entry.check_value(entry.get_size() == (entry.has_member("alternate_settings") ? 3 : 2),
-                      "only the keys zone, settings and optionally alternate_settings");
-    const JsonReader name = entry.get_member("zone");
-    const auto zone = std::ranges::find(plan.zones, name.decode_value<std::string>(), &ZoneConfig::name);
-    name.check_value(zone != plan.zones.end(), "the name of a zone");
-    zone->settings = entry.get_member("settings").decode_value(zone->settings);
-    validate_settings(zone->settings, entry.get_member("settings").get_location());
-    if (entry.has_member("alternate_settings")) {
-      zone->alternate_settings = entry.get_member("alternate_settings").decode_value(zone->settings);
-      validate_settings(*zone->alternate_settings, entry.get_member("alternate_settings").get_location());
-    }
-  }
+  read_zone_overrides(root, plan);
 }
 
 /// Rejects a name in the grid's `table` that the registry spells differently, because its plant would get new ids.

@@ -36,10 +36,10 @@ OrderedJson encode_areas(const Plan& plan) {
   return areas;
 }
 
-/// Omits the trip delay if it equals `inherited_delay`, so that it follows an edit of the plan's default.
-OrderedJson encode_zone_settings(const ZoneSettings& settings, Duration inherited_delay) {
+/// Omits a trip delay that the override did not give, so that it follows an edit of the plan's default.
+OrderedJson encode_zone_settings(const ZoneSettings& settings, bool is_own_delay) {
   OrderedJson json = encode_json(settings);
-  if (settings.trip_delay == inherited_delay) {
+  if (!is_own_delay) {
     json.erase("trip_delay_ms");
   }
   return json;
@@ -49,11 +49,12 @@ OrderedJson encode_zone_overrides(const Plan& plan) {
   OrderedJson overrides = OrderedJson::array();
   for (const ZoneConfig& zone : plan.zones) {
     if (has_override(plan, zone)) {
-      const Duration default_delay = get_default_settings(plan, zone.kind).trip_delay;
-      overrides.push_back({{"zone", zone.name}, {"settings", encode_zone_settings(zone.settings, default_delay)}});
+      overrides.push_back(
+          {{"zone", zone.name}, {"settings", encode_zone_settings(zone.settings, has_own_delay(plan, zone))}});
     }
     if (zone.alternate_settings) {
-      overrides.back()["alternate_settings"] = encode_zone_settings(*zone.alternate_settings, zone.settings.trip_delay);
+      overrides.back()["alternate_settings"] =
+          encode_zone_settings(*zone.alternate_settings, has_own_alternate_delay(plan, zone));
     }
   }
   return overrides;

@@ -41,8 +41,18 @@ ZoneSettings get_default_settings(const Plan& plan, ZoneKind kind) {
   return settings;
 }
 
+bool has_own_delay(const Plan& plan, const ZoneConfig& zone) {
+  return plan.zones_with_own_delay.contains(zone.id) ||
+         zone.settings.trip_delay != get_default_settings(plan, zone.kind).trip_delay;
+}
+
+bool has_own_alternate_delay(const Plan& plan, const ZoneConfig& zone) {
+  return zone.alternate_settings && (plan.zones_with_own_alternate_delay.contains(zone.id) ||
+                                     zone.alternate_settings->trip_delay != zone.settings.trip_delay);
+}
+
 bool has_override(const Plan& plan, const ZoneConfig& zone) {
-  return zone.settings != get_default_settings(plan, zone.kind) || zone.alternate_settings;
+  return zone.settings != get_default_settings(plan, zone.kind) || zone.alternate_settings || has_own_delay(plan, zone);
 }
 
 void set_default_trip_delay(Plan& plan, std::optional<Duration> trip_delay) {
@@ -50,9 +60,13 @@ void set_default_trip_delay(Plan& plan, std::optional<Duration> trip_delay) {
     return;
   }
   for (ZoneConfig& zone : plan.zones) {
-    if (zone.kind != ZoneKind::breaker_failure && zone.kind != ZoneKind::dead_station &&
-        zone.settings.trip_delay == get_default_settings(plan, zone.kind).trip_delay) {
-      if (zone.alternate_settings && zone.alternate_settings->trip_delay == zone.settings.trip_delay) {
+    if (has_own_alternate_delay(plan, zone)) {
+      plan.zones_with_own_alternate_delay.insert(zone.id);
+    }
+    if (has_own_delay(plan, zone)) {
+      plan.zones_with_own_delay.insert(zone.id);
+    } else if (zone.kind != ZoneKind::breaker_failure && zone.kind != ZoneKind::dead_station) {
+      if (zone.alternate_settings && !has_own_alternate_delay(plan, zone)) {
         zone.alternate_settings->trip_delay = *trip_delay;
       }
       zone.settings.trip_delay = *trip_delay;
@@ -79,7 +93,7 @@ void check_added_zone_delays(const Plan& previous, const Plan& plan) {
     }
   }
   for (const ZoneConfig& zone : plan.zones) {
-    if (previous_ids.contains(plan.permanent_ids.get_id(zone.id))) {
+    if (previous_ids.contains(plan.permanent_ids.get_id(zone.id)) || has_override(plan, zone)) {
       continue;
     }
     for (const ZoneGroup& group : get_zone_groups(plan, zone)) {

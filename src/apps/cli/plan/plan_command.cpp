@@ -75,7 +75,7 @@ DirectoryUpdate update_directory(const PlanArguments& arguments, const Plan* pre
     check_order_continuity(directory, plan, renumbered_zones);
   }
   adopt_operators(existing, directory, plan);
-  const NodeFileUpdate update(plan, existing, directory, arguments.addresses);
+  const NodeFileUpdate update(previous != nullptr ? *previous : plan, plan, existing, directory, arguments.addresses);
   update.assess_addresses(assessment);
   const bool is_reported =
       arguments.change && arguments.change->is_resumed() &&
@@ -188,9 +188,7 @@ ExitStatus plan_grid(const CLI::App& parser, PlanArguments& arguments) {
       options.dead_station_delay = previous->dead_station_delay;
     }
     arguments.import.default_frequency_hz = previous->grid.frequency_hz;
-    for (const Source& source : previous->grid.sources) {
-      arguments.import.infeed_buses.insert(previous->grid.buses[source.bus].name);
-    }
+    arguments.import.infeed_buses = list_source_bus_names(previous->grid, arguments.revision.renames);
   } else if (!arguments.revision.renames.empty()) {
     throw InputError(fmt::format("--rename: {} has no plan.json", arguments.output_directory));
   }

@@ -4,8 +4,8 @@
 #include <algorithm>
 
 #include "common/core/measurement_layout.hpp"
-#include "planning/planner/output/ct_polarity.hpp"
 #include "planning/planner/revision/rollout_order.hpp"
+#include "planning/planner/zone_settings.hpp"
 #include "platform/config/toml_writer.hpp"
 
 namespace wabp {
@@ -149,8 +149,9 @@ class ChangeReport {
       if (const auto old_zone = old_zones.find(id); old_zone != old_zones.end()) {
         compare_zone(old_zone->second, zone);
       } else if (zone.kind != ZoneKind::breaker_failure) {
-        add_line(R"(added: {} "{}" (zone {}, area {}))", get_name(zone.kind), zone.name, to_underlying(id),
-                 to_underlying(zone.area));
+        const bool is_overridden = zone.settings != get_default_settings(plan_, zone.kind);
+        add_line(R"(added: {} "{}" (zone {}, area {}){})", get_name(zone.kind), zone.name, to_underlying(id),
+                 to_underlying(zone.area), is_overridden ? ", with the override of its former zone" : "");
       }
     }
     for (const auto& [id, zone] : old_zones) {
@@ -185,25 +186,41 @@ class ChangeReport {
 
   /// Both are nullptr for a master.
   void compare_terminals(const SubstationDaemonConfig* old_config, const SubstationDaemonConfig* config) {
-    if (config != nullptr &&
-        (old_config == nullptr || get_layout(old_config->substation) != get_layout(config->substation))) {
-      add_line("to do: {}: adapt [equipment] to its buses and terminals", config->substation.name);
-    }
-    if (config == nullptr || old_config == nullptr) {
+    if (config == nullptr) {
       return;
     }
-    for (const MovedCt& ct : list_moved_cts(plan_, old_config->substation, config->substation)) {
-      if (ct.is_reversed) {
-        add_line(R"(changed: terminal "{}": positive direction; the scale of its inputs is negated)", ct.name);
-      } else {
-        add_line(R"(to do: {}: check the polarity of "{}", which is on another bus)", config->substation.name, ct.name);
+    if (old_config == nullptr || get_layout(old_config->substation) != get_layout(config->substation)) {
+      add_line("to do: {}: adapt [equipment] to its buses and terminals", config->substation.name);
+    }
+    if (old_config == nullptr) {
+      return;
+    }
+    const WiringChanges wiring = update_.get_wiring_matcher().match_wiring(old_config->substation, config->substation);
+    if (wiring.has_other_disconnectors) {
+      add_line("to do: {}: adapt [equipment] to its disconnectors", config->substation.name);
+    }
+    for (const auto& [name, direction] : wiring.ct_directions) {
+      if (direction == CtDirection::reversed) {
+        add_line(R"(changed: terminal "{}": positive direction; the scale of its inputs is negated)", name);
+      } else if (direction == CtDirection::unknown) {
+        add_line(R"(to do: {}: check the polarity of "{}", which is on another bus)", config->substation.name, name);
       }
     }
-    const std::vector<TerminalConfig>& terminals = config->substation.terminals;
-    for (TerminalConfig old_terminal : old_config->substation.terminals) {
+    compare_plant_data(old_config->substation.terminals, config->substation.terminals, wiring);
+  }
+
+  void compare_plant_data(const std::vector<TerminalConfig>& old_terminals,
+                          const std::vector<TerminalConfig>& terminals, const WiringChanges& wiring) {
+    for (TerminalConfig old_terminal : old_terminals) {
       if (const auto terminal = std::ranges::find(terminals, old_terminal.id, &TerminalConfig::id);
           terminal != terminals.end()) {
         old_terminal.name = terminal->name;
+        if (old_terminal.disconnectors) {
+          for (DisconnectorConfig& device : *old_terminal.disconnectors) {
+            const auto name = wiring.disconnectors.find(device.name);
+            device.name = name != wiring.disconnectors.end() ? name->second : device.name;
+          }
+        }
         if (format_toml_table(old_terminal) != format_toml_table(*terminal)) {
           add_line(R"(changed: terminal "{}": plant data)", terminal->name);
         }

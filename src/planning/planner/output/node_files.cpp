@@ -9,7 +9,6 @@
 #include "planning/planner/assessment/second_network.hpp"
 #include "planning/planner/deployed_config.hpp"
 #include "planning/planner/node_config.hpp"
-#include "planning/planner/output/ct_polarity.hpp"
 #include "planning/planner/output/site_settings.hpp"
 #include "planning/planner/output/source_flags.hpp"
 #include "planning/planner/partition/parallel_shards.hpp"
@@ -140,10 +139,11 @@ KeyRing verify_node(const Plan& plan, const PlanNode& node, const fs::path& dire
 
 }  // namespace
 
-NodeFileUpdate::NodeFileUpdate(const Plan& plan, const ExistingNodes& existing, fs::path directory,
-                               const AddressOptions& addresses)
+NodeFileUpdate::NodeFileUpdate(const Plan& previous, const Plan& plan, const ExistingNodes& existing,
+                               fs::path directory, const AddressOptions& addresses)
     : plan_(plan),
       existing_(existing),
+      wiring_matcher_(previous, plan),
       directory_(std::move(directory)),
       addresses_(plan, existing, addresses),
       key_rings_(make_key_rings(plan)),
@@ -165,8 +165,7 @@ NodeFileUpdate::NodeFileUpdate(const Plan& plan, const ExistingNodes& existing, 
     const ExistingNode* node = find_existing(config.substation.id);
     const auto* old_config = node != nullptr ? &std::get<SubstationDaemonConfig>(node->config) : nullptr;
     if (old_config != nullptr) {
-      copy_site_settings(*old_config, config);
-      keep_ct_polarities(plan_, old_config->substation, config);
+      copy_site_settings(*old_config, wiring_matcher_.match_wiring(old_config->substation, config.substation), config);
     } else {
       config.equipment.simulated = {.distributor_address = std::string(kPlaceholderDistributorAddress)};
     }

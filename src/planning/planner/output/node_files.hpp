@@ -5,6 +5,7 @@
 #include "planning/planner/assessment/assessment.hpp"
 #include "planning/planner/deployment.hpp"
 #include "planning/planner/output/node_addresses.hpp"
+#include "planning/planner/output/wiring_matcher.hpp"
 #include "platform/files/directory_transaction.hpp"
 
 namespace wabp {
@@ -13,14 +14,17 @@ namespace wabp {
 /// there, and leaves a node's files untouched unless their content must change.
 class NodeFileUpdate {
  public:
-  /// Writes nothing. `plan` and `existing` must outlive the object. Throws InputError.
-  NodeFileUpdate(const Plan& plan, const ExistingNodes& existing, std::filesystem::path directory,
+  /// Writes nothing. `previous` is the plan that `plan` revises, or else `plan`. The first three arguments must outlive
+  /// the object. Throws InputError.
+  NodeFileUpdate(const Plan& previous, const Plan& plan, const ExistingNodes& existing, std::filesystem::path directory,
                  const AddressOptions& addresses);
   NodeFileUpdate(const NodeFileUpdate&) = delete;
   NodeFileUpdate& operator=(const NodeFileUpdate&) = delete;
 
   bool needs_new_files(const PlanNode& node) const { return needs_new_files_[to_underlying(node.id)] != 0; }
   DaemonConfig make_config(const PlanNode& node) const { return make_daemon_config(plan_, node, options_); }
+
+  const WiringMatcher& get_wiring_matcher() const { return wiring_matcher_; }
 
   /// Adds the findings that depend on the addresses.
   void assess_addresses(PlanAssessment& assessment) const;
@@ -40,6 +44,7 @@ class NodeFileUpdate {
 
   const Plan& plan_;
   const ExistingNodes& existing_;
+  WiringMatcher wiring_matcher_;
   std::filesystem::path directory_;
   NodeAddresses addresses_;
   /// The peers are indices into Plan::nodes.

@@ -1,15 +1,14 @@
 #include "planning/planner/output/site_settings.hpp"
 
+#include <fmt/core.h>
 #include <algorithm>
-#include <map>
 #include <set>
 
+#include "common/core/errors.hpp"
 #include "platform/config/toml_traits.hpp"
 
 namespace wabp {
 namespace {
-
-using NewNames = std::map<std::string, std::string>;
 
 template <class Config>
 void copy_host_settings(const Config& existing, Config& config) {
@@ -22,38 +21,22 @@ void copy_host_settings(const Config& existing, Config& config) {
   config.admin = existing.admin;
 }
 
-template <class Item>
-NewNames find_new_names(const std::vector<Item>& old_items, const std::vector<Item>& items) {
-  NewNames names;
-  for (const Item& old_item : old_items) {
-    if (const auto item = std::ranges::find(items, old_item.id, &Item::id); item != items.end()) {
-      names[old_item.name] = item->name;
-    }
+/// Returns what `name` becomes in [equipment]. The name of removed plant stays, so that its entries serve again if it
+/// returns, unless other plant has taken that name.
+std::string get_new_name(const Renames& new_names, const std::string& name) {
+  if (new_names.contains(name)) {
+    return new_names.at(name);
   }
-  return names;
-}
-
-/// A disconnector is known by its index at a terminal that keeps its id.
-NewNames find_new_disconnector_names(const SubstationConfig& existing, const SubstationConfig& config) {
-  NewNames names;
-  for (const TerminalConfig& old_terminal : existing.terminals) {
-    const auto terminal = std::ranges::find(config.terminals, old_terminal.id, &TerminalConfig::id);
-    if (terminal != config.terminals.end() && terminal->disconnectors && old_terminal.disconnectors &&
-        terminal->disconnectors->size() == old_terminal.disconnectors->size()) {
-      for (std::size_t index = 0; index < terminal->disconnectors->size(); ++index) {
-        names[(*old_terminal.disconnectors)[index].name] = (*terminal->disconnectors)[index].name;
-      }
-    }
-  }
-  return names;
+  const bool is_taken = std::ranges::any_of(new_names, [&](const auto& entry) { return entry.second == name; });
+  return is_taken ? make_former_name(name) : name;
 }
 
 /// Replaces the names under any of `keys` in `value`, which is under the key `key`.
 template <class T>
-void replace_names(const NewNames& names, const std::set<std::string_view>& keys, std::string_view key, T& value) {
+void replace_names(const Renames& names, const std::set<std::string_view>& keys, std::string_view key, T& value) {
   if constexpr (std::is_same_v<T, std::string>) {
-    if (keys.contains(key) && names.contains(value)) {
-      value = names.at(value);
+    if (keys.contains(key)) {
+      value = get_new_name(names, value);
     }
   } else if constexpr (TomlOptional<T>) {
     if (value) {
@@ -69,21 +52,53 @@ void replace_names(const NewNames& names, const std::set<std::string_view>& keys
   }
 }
 
-/// Makes the boolean of each removed terminal a spare one until it returns, so that no other boolean moves.
-void update_spare_booleans(const SubstationConfig& existing, const SubstationConfig& config, const NewNames& new_names,
-                           std::vector<std::string>& names) {
-  const auto is_added = [&](const std::string& name) {
-    const auto terminal = std::ranges::find(config.terminals, name, &TerminalConfig::name);
-    return terminal != config.terminals.end() &&
-           std::ranges::count(existing.terminals, terminal->id, &TerminalConfig::id) == 0;
+/// Keeps each boolean at its index. That of a removed terminal is a spare one until the terminal returns.
+void update_trip_booleans(const SubstationConfig& existing, const SubstationConfig& config, const Renames& new_names,
+                          std::vector<std::string>& names) {
+  const auto has_terminal = [](const SubstationConfig& substation, const std::string& name) {
+    return std::ranges::count(substation.terminals, name, &TerminalConfig::name) > 0;
   };
-  constexpr std::string_view kPrefix = GooseTripConfig::kSparePrefix;
+  // The default order would move each later boolean to another breaker's subscriber.
+  if (names.empty() &&
+      !std::ranges::equal(existing.terminals, config.terminals, {}, &TerminalConfig::id, &TerminalConfig::id)) {
+    for (const TerminalConfig& terminal : existing.terminals) {
+      if (!terminal.opposite_of) {
+        names.push_back(terminal.name);
+      }
+    }
+  }
+  const std::string prefix(GooseTripConfig::kSparePrefix);
   for (std::string& name : names) {
-    if (name.starts_with(kPrefix) && is_added(name.substr(kPrefix.size()))) {
-      name.erase(0, kPrefix.size());
-    } else if (std::ranges::count(existing.terminals, name, &TerminalConfig::name) > 0 && !new_names.contains(name) &&
-               !is_added(name)) {
-      name.insert(0, kPrefix);
+    if (!name.starts_with(prefix)) {
+      const bool was_terminal = has_terminal(existing, name);
+      name = get_new_name(new_names, name);
+      name.insert(0, was_terminal && !has_terminal(config, name) ? prefix : "");
+    } else if (const std::string device = name.substr(prefix.size()); !new_names.contains(device)) {
+      const std::string new_name = get_new_name(new_names, device);
+      name = has_terminal(config, new_name) ? new_name : prefix + new_name;
+    }
+  }
+}
+
+/// `source` has the new names.
+template <class Source>
+void keep_ct_polarities(const WiringChanges& wiring, const std::string& node_name, std::optional<Source>& source) {
+  if (!source) {
+    return;
+  }
+  for (InstrumentInput& input : source->inputs) {
+    const auto entry = wiring.ct_directions.find(input.terminal.value_or(""));
+    const CtDirection direction = entry == wiring.ct_directions.end() ? CtDirection::unchanged : entry->second;
+    if (direction == CtDirection::unknown) {
+      throw InputError(fmt::format(
+          R"(the breaker "{0}" is between other nodes, so the polarity of its CT is unknown. If a node only has a new )"
+          R"(name, pass --rename for it. Otherwise delete the input of "{0}" from [equipment] of {1}, and enter it )"
+          "again after this revision",
+          entry->first, node_name));
+    }
+    if (direction == CtDirection::reversed) {
+      input.scale = -input.scale;
+      input.second_scale = input.second_scale ? std::optional(-*input.second_scale) : std::nullopt;
     }
   }
 }
@@ -95,29 +110,19 @@ void copy_site_settings(const MasterDaemonConfig& existing, MasterDaemonConfig& 
   config.outstation = existing.outstation;
 }
 
-void copy_site_settings(const SubstationDaemonConfig& existing, SubstationDaemonConfig& config) {
+void copy_site_settings(const SubstationDaemonConfig& existing, const WiringChanges& wiring,
+                        SubstationDaemonConfig& config) {
   copy_host_settings(existing, config);
   config.substation.measurement = existing.substation.measurement;
-  config.equipment = existing.equipment;
-  const std::vector<TerminalConfig>& old_terminals = existing.substation.terminals;
-  // The default order would move each later boolean to another breaker's subscriber.
-  if (auto& trips = config.equipment.goose_trips;
-      trips && trips->terminals.empty() &&
-      !std::ranges::equal(old_terminals, config.substation.terminals, {}, &TerminalConfig::id, &TerminalConfig::id)) {
-    for (const TerminalConfig& terminal : old_terminals) {
-      if (!terminal.opposite_of) {
-        trips->terminals.push_back(terminal.name);
-      }
-    }
+  EquipmentConfig& equipment = config.equipment = existing.equipment;
+  if (equipment.goose_trips) {
+    update_trip_booleans(existing.substation, config.substation, wiring.terminals, equipment.goose_trips->terminals);
   }
-  const NewNames names = find_new_names(old_terminals, config.substation.terminals);
-  if (config.equipment.goose_trips) {
-    update_spare_booleans(existing.substation, config.substation, names, config.equipment.goose_trips->terminals);
-  }
-  replace_names(names, {"terminal", "terminals", "unmetered_feeders"}, "", config.equipment);
-  replace_names(find_new_names(existing.substation.buses, config.substation.buses), {"bus"}, "", config.equipment);
-  replace_names(find_new_disconnector_names(existing.substation, config.substation), {"disconnector"}, "",
-                config.equipment);
+  replace_names(wiring.terminals, {"terminal", "unmetered_feeders"}, "", equipment);
+  replace_names(wiring.buses, {"bus"}, "", equipment);
+  replace_names(wiring.disconnectors, {"disconnector"}, "", equipment);
+  keep_ct_polarities(wiring, existing.substation.name, equipment.sampled_values);
+  keep_ct_polarities(wiring, existing.substation.name, equipment.comtrade);
 }
 
 }  // namespace wabp

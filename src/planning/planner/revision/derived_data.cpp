@@ -6,6 +6,7 @@
 #include "common/core/errors.hpp"
 #include "planning/grid/coordinate_layout.hpp"
 #include "planning/grid/link_design.hpp"
+#include "planning/grid/node_groups.hpp"
 #include "planning/planner/plan_assembly.hpp"
 
 namespace wabp {
@@ -58,6 +59,34 @@ void keep_links(const Plan& previous, const ElementMatching& matching, GridInput
   input.communication = std::move(graph);
 }
 
+/// Sets Bus::sort_index so that the buses with a VT in `previous` come first, in their former order. A zone thus keeps
+/// its main bus, and with it its ids and the directions of its couplers.
+void keep_bus_order(const Plan& previous, const ElementMatching& matching, GridModel& grid) {
+  const NodeGroups named_groups(grid);
+  std::vector<std::optional<std::uint32_t>> indices(grid.buses.size());
+  std::uint32_t max_count = 0;
+  for (std::vector<BusId> buses : previous.substation_buses) {
+    std::ranges::sort(buses, {}, [&](BusId bus) { return get_sort_key(previous.grid.buses[to_underlying(bus)]); });
+    for (std::uint32_t index = 0; index < buses.size(); ++index) {
+      if (const std::optional<BusIndex> match = matching.buses[to_underlying(buses[index])]) {
+        indices[*match] = index;
+      }
+    }
+    max_count = std::max<std::uint32_t>(max_count, buses.size());
+  }
+  for (BusIndex bus = 0; bus < grid.buses.size(); ++bus) {
+    grid.buses[bus].sort_index = indices[bus].value_or(max_count);
+  }
+  const NodeGroups groups(grid);
+  for (BusIndex bus = 0; bus < grid.buses.size(); ++bus) {
+    const NodeGroup& group = groups.get_group(bus);
+    if (group.main_bus == named_groups.get_group(bus).main_bus &&
+        group.busbars == named_groups.get_group(bus).busbars) {
+      grid.buses[bus].sort_index.reset();
+    }
+  }
+}
+
 void check_derived_bus_names(const GridModel& previous, const Renames& renames, const GridModel& grid) {
   const NameIndices old_buses = index_names(previous.buses);
   const NameIndices buses = index_names(grid.buses);
@@ -104,6 +133,7 @@ void keep_derived_data(const Plan& previous, const ElementMatching& matching, Gr
     return;
   }
   keep_positions(previous, matching, input.grid);
+  keep_bus_order(previous, matching, input.grid);
   if (input.has_derived_links) {
     keep_links(previous, matching, input);
   }

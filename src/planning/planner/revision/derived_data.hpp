@@ -10,7 +10,8 @@ namespace wabp {
 void keep_derived_names(const GridModel& previous, const Renames& renames, GridModel& grid);
 
 /// Positions and links that are derived depend on the whole grid, so one new line would change them all. This replaces
-/// those of `input` with the ones of `previous`, and derives only what the new substations need.
+/// those of `input` with the ones of `previous`, and derives only what the new substations need. It also keeps the
+/// main bus of each zone where the layout allows that.
 void keep_derived_data(const Plan& previous, const ElementMatching& matching, GridInput& input);
 
 }  // namespace wabp

@@ -34,10 +34,24 @@ std::string replace_substation_names(std::string_view name, const Renames& new_n
   return result;
 }
 
+const std::string& apply_rename(const Renames& renames, const std::string& name) {
+  return renames.contains(name) ? renames.at(name) : name;
+}
+
+/// Returns the name of `element` with the new names of its own substations.
+std::string follow_substation_renames(const GridModel& grid, const Renames& renames, const auto& element) {
+  Renames new_names;
+  for (const SubstationIndex substation : get_end_substations(grid, element)) {
+    const std::string& name = grid.substations[substation].name;
+    new_names[name] = apply_rename(renames, name);
+  }
+  return replace_substation_names(element.name, new_names);
+}
+
 class ElementMatcher {
  public:
-  ElementMatcher(const Plan& previous, const Renames& renames)
-      : old_grid_(previous.grid), renames_(renames), unused_renames_(renames) {}
+  ElementMatcher(const Plan& previous, const GridModel& grid, const Renames& renames)
+      : grid_(grid), old_grid_(previous.grid), renames_(renames), unused_renames_(renames) {}
 
   /// Returns the index in `elements` of each of `old_elements`. Calls `rename_identity` with the index and the new name
   /// of each that is renamed.
@@ -63,23 +77,28 @@ class ElementMatcher {
     for (const auto& [name, index] : indices) {
       names_by_folded_name.emplace(fold_name(name), name);
     }
-    const auto claim_folded_name = [&](std::uint32_t old_index, const std::string& name) {
+    const auto claim_folded_name = [&](std::uint32_t old_index, const std::string& name, bool is_derived) {
       for (auto [entry, end] = names_by_folded_name.equal_range(fold_name(name)); entry != end; ++entry) {
-        if (claim_name(old_index, entry->second)) {
+        // When two substations exchange their names and their plant does not, a derived name is the other's plant.
+        const bool is_elsewhere = is_derived && indices.contains(entry->second) &&
+                                  old_indices.contains(entry->second) &&
+                                  !have_same_substations(old_elements[old_index], elements[indices.at(entry->second)]);
+        if (!is_elsewhere && claim_name(old_index, entry->second)) {
           rename_identity(old_index, entry->second);
         }
       }
     };
     for (const auto& [name, old_index] : old_indices) {
-      if (const std::string new_name = follow_substation_renames(old_elements[old_index]); new_name != name) {
-        claim_folded_name(old_index, new_name);
+      if (const std::string new_name = follow_substation_renames(old_grid_, renames_, old_elements[old_index]);
+          new_name != name) {
+        claim_folded_name(old_index, new_name, true);
       }
     }
     for (const auto& [name, old_index] : old_indices) {
       claim_name(old_index, name);
     }
     for (const auto& [name, old_index] : old_indices) {
-      claim_folded_name(old_index, name);
+      claim_folded_name(old_index, name, false);
     }
     return matches;
   }
@@ -95,16 +114,18 @@ class ElementMatcher {
   }
 
  private:
-  /// Returns the name of `element` with the new names of its own substations.
-  std::string follow_substation_renames(const auto& element) const {
-    Renames new_names;
-    for (const SubstationIndex substation : get_end_substations(old_grid_, element)) {
-      const std::string& name = old_grid_.substations[substation].name;
-      new_names[name] = renames_.contains(name) ? renames_.at(name) : name;
+  /// Returns whether two elements have their ends in the same substations, whose names may have changed.
+  bool have_same_substations(const auto& old_element, const auto& element) const {
+    std::set<std::string> expected_names;
+    for (const SubstationIndex substation : get_end_substations(old_grid_, old_element)) {
+      expected_names.insert(fold_name(apply_rename(renames_, old_grid_.substations[substation].name)));
     }
-    return replace_substation_names(element.name, new_names);
+    return std::ranges::all_of(get_end_substations(grid_, element), [&](SubstationIndex substation) {
+      return expected_names.contains(fold_name(grid_.substations[substation].name));
+    });
   }
 
+  const GridModel& grid_;
   const GridModel& old_grid_;
   const Renames& renames_;
   Renames unused_renames_;
@@ -119,14 +140,14 @@ Identity& rename_identity(std::vector<Identity>& identities, Id Identity::*membe
   return identities.back();
 }
 
-/// Any other entry of that name is a removed breaker's, or is renamed too.
-void rename_breaker(std::vector<BreakerIdentity>& breakers, std::uint32_t index, const std::string& name) {
-  for (BreakerIdentity& other : breakers) {
+/// Any other entry of that name is a removed switch's, or is renamed too.
+void rename_switch(std::vector<SwitchIdentity>& switches, std::uint32_t index, const std::string& name) {
+  for (SwitchIdentity& other : switches) {
     if (other.name == name) {
       other.name.clear();
     }
   }
-  breakers[index].name = name;
+  switches[index].name = name;
 }
 
 /// The permanent buses of a branch, and its name without a circuit number.
@@ -209,14 +230,15 @@ ElementMatching match_elements(const Plan& previous, const GridModel& grid, cons
   ElementMatching matching{previous.registry};
   IdRegistry& registry = matching.registry;
   const PermanentIds& ids = previous.permanent_ids;
-  ElementMatcher matcher(previous, renames);
+  ElementMatcher matcher(previous, grid, renames);
   matching.substations =
       matcher.match_names(previous.grid.substations, grid.substations, [&](std::size_t index, const std::string& name) {
         rename_identity(registry.substations, &SubstationIdentity::id, ids.nodes[index], name).node_name.clear();
       });
-  matcher.match_names(previous.grid.buses, grid.buses, [&](std::size_t index, const std::string& name) {
-    rename_identity(registry.buses, &BusIdentity::id, ids.buses[index], name);
-  });
+  matching.buses =
+      matcher.match_names(previous.grid.buses, grid.buses, [&](std::size_t index, const std::string& name) {
+        rename_identity(registry.buses, &BusIdentity::id, ids.buses[index], name);
+      });
   matching.branches =
       matcher.match_names(previous.grid.branches, grid.branches, [&](std::size_t index, const std::string& name) {
         rename_identity(registry.branches, &BranchIdentity::zone, ids.zones[index], name).is_declared =
@@ -224,11 +246,31 @@ ElementMatching match_elements(const Plan& previous, const GridModel& grid, cons
       });
   matcher.match_names(previous.grid.switches, grid.switches, [&](std::size_t index, const std::string& name) {
     if (ids.breakers.contains(index)) {
-      rename_breaker(*registry.breakers, ids.breakers.at(index), name);
+      rename_switch(*registry.breakers, ids.breakers.at(index), name);
+    } else {
+      rename_switch(*registry.disconnectors, ids.disconnectors.at(index), name);
     }
   });
   matcher.check_renames_used();
   return matching;
+}
+
+std::set<std::string> list_source_bus_names(const GridModel& previous, const Renames& renames) {
+  const auto get_new_name = [&](const Bus& bus) {
+    return renames.contains(bus.name) ? renames.at(bus.name) : follow_substation_renames(previous, renames, bus);
+  };
+  std::set<std::string> new_names;
+  std::ranges::transform(previous.buses, std::inserter(new_names, new_names.end()), get_new_name);
+  std::set<std::string> names;
+  for (const Source& source : previous.sources) {
+    const Bus& bus = previous.buses[source.bus];
+    names.insert(get_new_name(bus));
+    // A bus need not follow the rename of its substation.
+    if (!renames.contains(bus.name) && !new_names.contains(bus.name)) {
+      names.insert(bus.name);
+    }
+  }
+  return names;
 }
 
 bool has_same_plant_data(const Branch& first, const Branch& second) {

@@ -24,14 +24,18 @@ NameIndices index_names(const std::vector<Element>& elements) {
 struct ElementMatching {
   /// The plan's registry, with the new names.
   IdRegistry registry;
-  /// For each substation and each branch of the plan, its index in the new grid unless it is gone.
+  /// For each substation, bus and branch of the plan, its index in the new grid unless it is gone.
   std::vector<std::optional<SubstationIndex>> substations;
+  std::vector<std::optional<BusIndex>> buses;
   std::vector<std::optional<BranchIndex>> branches;
 };
 
 /// Matches elements by name, in any letter case and Unicode form. A bus or branch whose name contains that of one of
 /// its substations follows its rename. Throws InputError for a rename whose old or new name does not exist.
 ElementMatching match_elements(const Plan& previous, const GridModel& grid, const Renames& renames);
+
+/// Returns the names that the buses with a source in `previous` may have after `renames`.
+std::set<std::string> list_source_bus_names(const GridModel& previous, const Renames& renames);
 
 inline bool has_same_impedance(const Branch& first, const Branch& second) {
   return first.sections[0].impedance_pu == second.sections[0].impedance_pu;

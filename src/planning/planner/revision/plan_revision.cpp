@@ -8,6 +8,8 @@
 #include "planning/planner/revision/derived_data.hpp"
 #include "planning/planner/revision/layout_repair.hpp"
 #include "planning/planner/revision/numbered_names.hpp"
+#include "planning/planner/revision/override_inheritance.hpp"
+#include "planning/planner/revision/rename_check.hpp"
 #include "planning/planner/zone_settings.hpp"
 
 namespace wabp {
@@ -108,13 +110,7 @@ class PlanReviser {
     set_default_trip_delay(plan, previous_.default_trip_delay);
     set_dead_station_delay(plan,
                            options_.dead_station_delay ? options_.dead_station_delay : previous_.dead_station_delay);
-    for (ZoneConfig& zone : plan.zones) {
-      const auto match = previous_zones_.find(plan.permanent_ids.get_id(zone.id));
-      if (match != previous_zones_.end() && has_override(previous_, *match->second)) {
-        zone.settings = match->second->settings;
-        zone.alternate_settings = match->second->alternate_settings;
-      }
-    }
+    inherit_overrides(previous_, plan);
     set_default_trip_delay(plan, options_.default_trip_delay);
     return plan;
   }
@@ -123,7 +119,6 @@ class PlanReviser {
   GridInput input_;
   const PlannerOptions& options_;
   ElementMatching matching_;
-  std::map<ZoneId, const ZoneConfig*> previous_zones_ = index_permanent_zones(previous_);
 };
 
 /// Keeps the area's newcomers out of its other nodes' files, unless those change anyway.
@@ -146,16 +141,8 @@ void mark_late_substations(const Plan& previous, const AreaConfig& previous_area
   }
 }
 
-void check_zones(const Plan& previous, const Plan& plan, const Renames& renames) {
+void check_renumbered_circuits(const Plan& previous, const Plan& plan, const Renames& renames) {
   const auto zones = index_permanent_zones(plan);
-  for (const ZoneConfig& zone : previous.zones) {
-    if (has_override(previous, zone) && !zones.contains(previous.permanent_ids.get_id(zone.id))) {
-      throw InputError(fmt::format(
-          R"(zone "{}" has an entry in zone_overrides, but the grid no longer has it. If its element was renamed, pass )"
-          "--rename OLD NEW; if it was removed, delete the entry from plan.json",
-          zone.name));
-    }
-  }
   for (const ZoneId id : find_renumbered_circuits(previous, plan, renames)) {
     const ZoneConfig& zone = previous.zones[to_underlying(id)];
     const Branch& branch = plan.grid.branches[to_underlying(zones.at(previous.permanent_ids.get_id(id))->id)];
@@ -232,7 +219,15 @@ Plan revise_plan(const Plan& previous, GridInput input, const PlannerOptions& op
     plan = make_revision(previous, input, options, revision);
   }
   check_numbered_names(previous, plan, revision.renames);
-  check_zones(previous, plan, declared_renames);
+  check_override_successors(previous, plan);
+  check_renumbered_circuits(previous, plan, declared_renames);
+  check_renames(previous, plan, revision.renames);
+  if (!declared_renames.empty()) {
+    plan.registry.last_renames.emplace();
+    for (const auto& [old_name, new_name] : declared_renames) {
+      plan.registry.last_renames->push_back({old_name, new_name});
+    }
+  }
   return plan;
 }
 

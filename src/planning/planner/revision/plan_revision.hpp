@@ -12,7 +12,8 @@ struct RevisionOptions {
 };
 
 /// Returns `previous` for the changed grid `input`, with as few changes as `options.constraints` allow. Throws
-/// InputError if a zone with an override is gone, or if an element's name may have passed to another.
+/// InputError if a zone with an override is gone, if joined zones disagree in their settings, or if an element's name
+/// may have passed to another.
 Plan revise_plan(const Plan& previous, GridInput input, const PlannerOptions& options, RevisionOptions revision);
 
 }  // namespace wabp
