@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Revises plans of mixed stations at random, and checks that ids, overrides and wiring stay on their devices."""
+"""Revises plans of mixed stations at random, and checks that ids, overrides, wiring and blocks stay on their plant."""
 
 import argparse
 import collections
@@ -11,6 +11,7 @@ import tempfile
 from pathlib import Path
 
 from revision_sequence import RevisionSequence
+from running_sequence import RunningSequence
 from station_files import OracleError
 
 MAX_REFUSED_PERCENT = 5
@@ -19,9 +20,9 @@ MAX_REFUSED_PERCENT = 5
 def run_sequence(arguments: argparse.Namespace, seed: int) -> collections.Counter[str]:
     directory = Path(tempfile.mkdtemp(prefix=f"revision-oracle-{seed}-"))
     try:
-        sequence = RevisionSequence(seed, directory, arguments.programs, arguments.first_programs or arguments.programs)
-        for _ in range(arguments.revisions):
-            sequence.revise_plan()
+        sequence_type = RunningSequence if arguments.start_nodes else RevisionSequence
+        sequence = sequence_type(seed, directory, arguments.programs, arguments.first_programs or arguments.programs)
+        sequence.run_revisions(arguments.revisions)
     except OracleError as error:
         print(f"seed {seed} failed, see {directory}/commands.log: {error}", flush=True)
         return collections.Counter(failures=1)
@@ -33,6 +34,7 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("programs", type=Path, help="the directory of wabp and its daemons")
     parser.add_argument("--first-programs", type=Path, help="that of an earlier release, which makes the first plan")
+    parser.add_argument("--start-nodes", action="store_true", help="deploy each revision, and give blocks; needs root")
     parser.add_argument("--first-seed", type=int, default=1)
     parser.add_argument("--sequences", type=int, default=20)
     parser.add_argument("--revisions", type=int, default=8, help="in each sequence")

@@ -25,6 +25,9 @@ def remove_names(value: Any) -> Any:
 
 
 class RevisionSequence:
+    # No master runs.
+    revision_options = ["--skip-block-check"]
+
     def __init__(self, seed: int, directory: Path, program_directory: Path, first_program_directory: Path) -> None:
         self.generator = random.Random(seed)
         self.directory = directory
@@ -52,16 +55,16 @@ class RevisionSequence:
     def plan_grid(self, grid: PhysicalGrid, output_directory: Path, options: list[str],
                   program_directory: Path | None = None) -> subprocess.CompletedProcess[str]:
         grid.write_tables(self.directory / "grid", self.generator)
-        return self.run_planner([self.directory / "grid", "--output", output_directory, *PLAN_OPTIONS, *options],
-                                program_directory)
+        arguments = ["plan", self.directory / "grid", "--output", output_directory, *PLAN_OPTIONS, *options]
+        return self.run_program(arguments, program_directory)
 
-    def run_planner(self, arguments: list[Any],
+    def run_program(self, arguments: list[Any],
                     program_directory: Path | None = None) -> subprocess.CompletedProcess[str]:
-        command = [(program_directory or self.program_directory) / "wabp", "plan", "--skip-block-check", *arguments]
+        command = [(program_directory or self.program_directory) / "wabp", *arguments]
         result = subprocess.run(command, capture_output=True, text=True, check=False)
         with open(self.directory / "commands.log", "a") as log:
             print(*command, "\n", result.stdout, result.stderr, file=log)
-        check_condition(result.returncode in (0, 1, 2), f"wabp plan exited with {result.returncode}: {result.stderr}")
+        check_condition(result.returncode in (0, 1, 2), f"wabp exited with {result.returncode}: {result.stderr}")
         return result
 
     def read_files(self) -> dict[int, StationFile]:
@@ -152,21 +155,35 @@ class RevisionSequence:
                 options += ["--rename", old_element.name, elements[serial].name]
         return options
 
-    def revise_plan(self) -> bool:
-        """Makes one revision, and returns whether the planner accepted it."""
+    def run_revisions(self, revision_count: int) -> None:
+        for _ in range(revision_count):
+            self.revise_plan()
+
+    def prepare_revision(self, grid: PhysicalGrid) -> None:
+        self.delete_orphaned_overrides(grid)
+        result = self.run_program(["plan", "--verify", self.plan_directory, "--output", self.plan_directory,
+                                   *self.revision_options])
+        check_condition(result.returncode < 2, result.stderr)
+        self.files = self.read_files()
+
+    def deploy_revision(self) -> None:
+        # `wabp rollout commit` removes it.
+        shutil.rmtree(self.plan_directory / "running", ignore_errors=True)
+        if self.generator.random() < 0.8:
+            self.wire_stations()
+
+    def revise_plan(self) -> None:
         if self.generator.random() < 0.6:
             self.add_override()
         edit_count, rename_count = self.generator.choice([(0, 1), (0, 3), (1, 0), (2, 0), (1, 1), (2, 2)])
         grid = self.edit_grid(edit_count, rename_count)
-        self.delete_orphaned_overrides(grid)
-        self.run_planner(["--verify", self.plan_directory, "--output", self.plan_directory])
-        self.files = self.read_files()
+        self.prepare_revision(grid)
         renames = self.list_rename_options(grid)
         area_count, delay_ms = self.area_count, self.default_delay_ms
         if edit_count > 0:
             area_count = self.generator.choice([area_count] * 8 + [1, 2])
             delay_ms = self.generator.choice([delay_ms] * 6 + [0, 40, 100])
-        options = [*renames, "--areas", str(area_count), "--trip-delay-ms", str(delay_ms)]
+        options = [*renames, "--areas", str(area_count), "--trip-delay-ms", str(delay_ms), *self.revision_options]
         contents = self.read_directory()
         result = self.plan_grid(grid, self.plan_directory, options)
         self.counts["revisions"] += 1
@@ -176,7 +193,7 @@ class RevisionSequence:
             check_condition(edit_count > 0 or "had it too" in message, f"a rename was refused: {message}")
             self.counts["refused"] += 1
             self.counts["refused: " + re.sub(r'"[^"]*"|of \S+, and enter', "_", message)[:110]] += 1
-            return False
+            return
         old_grid, old_files = self.grid, self.files
         self.grid, self.area_count, self.default_delay_ms = grid, area_count, delay_ms
         self.files = self.read_files()
@@ -184,13 +201,9 @@ class RevisionSequence:
         for station, file in self.files.items() if edit_count == 0 else ():
             check_condition(remove_names(file.substation) == remove_names(old_files[station].substation),
                             f"{file.path}: a rename changed more than names")
-        # `wabp rollout commit` removes it.
-        shutil.rmtree(self.plan_directory / "running", ignore_errors=True)
+        self.deploy_revision()
         if renames and self.generator.random() < 0.5:
             self.check_repetition(options)
-        if self.generator.random() < 0.8:
-            self.wire_stations()
-        return True
 
     def check_repetition(self, options: list[str]) -> None:
         result = self.plan_grid(self.grid, self.plan_directory, options)

@@ -113,7 +113,7 @@ class StationFile:
             key = next(key for key in self.names if row.get(key))
             device = row.get("sv_id") or row["gocb_ref"]
             self.check_name(key, row[key], device, "input", removed_devices)
-            if "second_scale" in row and device not in removed_devices:
+            if "second_scale" in row and row[key] == self.names[key].get(device):
                 polarity = self.get_polarity(device)
                 check_condition((row["scale"], row["second_scale"]) == (polarity, -2 * polarity),
                                 f'{self.path}: the CT of "{row[key]}" has scale {row["scale"]}; expected {polarity}')
