@@ -149,6 +149,7 @@ fillElement(document.body, {}, [
   createListSection("Warnings", warnings),
   createListSection("Derived and assumed data", plan.assumptions),
   createListSection("CTs of unknown class, which must be of a protection class", plan.results.unknown_class_cts),
+  createListSection("Positive direction of the CTs in stations with listed switches", plan.ct_directions),
   createListSection("Current thresholds", plan.thresholds),
   createMapSection(),
   createZoneSection(),

@@ -61,7 +61,7 @@ bool read_is_reversed(const CsvRow& row, SignalKind kind) {
   const bool is_required = is_sampled(kind) && kind != SignalKind::voltage;
   if ((is_required || !text.empty()) && !is_reversed && !matches_label(text, "normal")) {
     row.throw_error("polarity",
-                    "must be normal or reversed. A normal current is positive from the bus into the element");
+                    "must be normal or reversed. A normal current has the positive_direction of `wabp scd --template`");
   }
   return is_reversed;
 }

@@ -4,6 +4,7 @@
 #include "apps/cli/command.hpp"
 #include "common/core/errors.hpp"
 #include "operations/monitor/text_output.hpp"
+#include "planning/grid/ct_direction.hpp"
 #include "planning/grid/input_file.hpp"
 #include "planning/scl/equipment_import.hpp"
 #include "planning/scl/scl_reader.hpp"
@@ -24,10 +25,16 @@ struct ScdOptions {
 };
 
 void print_mapping_template(const SubstationConfig& substation) {
-  fmt::print("signal,name,source,polarity,control_block\r\n");
+  fmt::print("signal,name,source,polarity,control_block,positive_direction\r\n");
   for (const SignalTarget& target : list_signal_targets(substation)) {
-    fmt::print("{}",
-               format_csv_row(OrderedJson::array({get_name(target.kind), target.name, nullptr, nullptr, nullptr})));
+    OrderedJson direction;
+    if (target.kind == SignalKind::current || target.kind == SignalKind::second_core) {
+      direction = describe_ct_direction(substation,
+                                        *std::ranges::find(substation.terminals, target.name, &TerminalConfig::name));
+    }
+    fmt::print(
+        "{}",
+        format_csv_row(OrderedJson::array({get_name(target.kind), target.name, nullptr, nullptr, nullptr, direction})));
   }
 }
 

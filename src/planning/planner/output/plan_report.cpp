@@ -3,8 +3,10 @@
 #include <fmt/format.h>
 
 #include "operations/page/html_page.hpp"
+#include "planning/grid/ct_direction.hpp"
 #include "planning/planner/dead_station_zones.hpp"
 #include "planning/planner/described_json.hpp"
+#include "planning/planner/node_config.hpp"
 #include "planning/planner/output/threshold_summary.hpp"
 #include "planning/planner/plan_assembly.hpp"
 #include "planning/planner/plan_file.hpp"
@@ -20,6 +22,25 @@ constexpr std::string_view kPlanScript =
 #include "map_navigation.js.inc"
 #include "plan_report.js.inc"
     ;
+
+/// Omits the substations without listed switches, where every current is positive away from its bus.
+std::vector<std::string> list_ct_directions(const Plan& plan) {
+  std::set<SubstationIndex> substations;
+  for (const Switch& device : plan.grid.switches) {
+    substations.insert(plan.grid.buses[device.buses[0]].substation);
+  }
+  std::vector<std::string> sentences;
+  for (const SubstationIndex substation : substations) {
+    const SubstationConfig config = make_substation_config(plan, plan.nodes[substation].id);
+    for (const TerminalConfig& terminal : config.terminals) {
+      if (!terminal.opposite_of) {
+        sentences.push_back(fmt::format("{}, {}: {}", plan.grid.substations[substation].name, terminal.name,
+                                        describe_ct_direction(config, terminal)));
+      }
+    }
+  }
+  return sentences;
+}
 
 OrderedJson encode_page_data(const Plan& plan, const OrderedJson& results) {
   const CommunicationGraph graph = get_wide_area_graph(plan);
@@ -50,6 +71,7 @@ OrderedJson encode_page_data(const Plan& plan, const OrderedJson& results) {
           {"frequency_hz", plan.grid.frequency_hz},
           {"assumptions", plan.grid.assumptions},
           {"thresholds", describe_current_thresholds(plan)},
+          {"ct_directions", list_ct_directions(plan)},
           {"constraints", encode_json(plan.constraints)},
           {"substations", encode_json(plan.grid.substations)},
           {"repeaters", encode_json(graph.repeaters)},
