@@ -24,6 +24,8 @@ Otherwise the revision is refused if the CT has an input. 0.7.0 printed a line t
 
 A feeder's CT is positive out of a busbar, but into the zone of a line at whose node it lies. Nothing negated its scale when the node changed its kind.
 
+The input of a removed device stays in the file until the user deletes it. If the device returns before that, the planner no longer knows which of its former terminals the sign was for, and accepts it only if all had the present direction.
+
 ## The main bus
 
 A zone's id, its VT and the directions of its couplers follow its main bus. Where the layout left a choice, the name decided. `Bus::sort_index` now keeps the former choice. It is stored only where the names would decide otherwise, so older plans read as before.

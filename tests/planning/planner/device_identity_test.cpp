@@ -154,8 +154,25 @@ TEST_F(DeviceIdentity, ABreakerBetweenUnknownNodesIsRefusedWhileItHasAnInput) {
   replace_text("S1", "T1");
   replace_text("DT1", "DS1");
   replace_text("P1", "U1");
-  expect_refusal({}, R"(the breaker "Q1" is between other nodes, so the polarity of its CT is unknown)");
+  expect_refusal({},
+                 R"("Q1" has other connections than when its input was entered, so the polarity of its CT is unknown)");
   plan_tables({"--rename", "S1", "T1", "--rename", "P1", "U1"});
+}
+
+TEST_F(DeviceIdentity, AnInputThatOutlastedItsFeederServesAgainOnlyInTheSameDirection) {
+  const auto wiring = read_wiring("B");
+  for (const bool is_line_removed : {false, true}) {
+    replace_text("N1,B,220,10", "N1,B,220,0");
+    plan_tables();
+    replace_text("N1,B,220,0", "N1,B,220,10");
+    if (is_line_removed) {
+      replace_text("BtoC,N1,BusC,15\n", "");
+      expect_refusal({}, R"("feeder at N1" has other connections than when its input was entered)");
+    } else {
+      plan_tables();
+      EXPECT_EQ(read_wiring("B"), wiring);
+    }
+  }
 }
 
 TEST_F(DeviceIdentity, ARenamedOrAddedBusbarChangesNoIdInputOrOverride) {
@@ -188,6 +205,12 @@ TEST_F(DeviceIdentity, SeparatedBusbarsInheritTheOverrideAndJoinOnlyIfTheyAgree)
   set_overrides({{"MAIN", delayed}, {"RES", delayed}});
   plan_tables();
   EXPECT_EQ(read_settings("MAIN + RES"), delayed_bus);
+}
+
+TEST_F(DeviceIdentity, AnOverrideOfABusInAnotherZoneIsReported) {
+  set_overrides({{"RES", delayed}});
+  EXPECT_THAT(plan_tables(),
+              HasSubstr(R"("RES" of zone_overrides has no effect, because that bus is in the zone "MAIN + RES")"));
 }
 
 TEST_F(DeviceIdentity, ALineKeepsItsOverrideWhenItGainsADisconnector) {
@@ -272,6 +295,24 @@ TEST_F(DeviceIdentity, ARevisionThatIsRepeatedFromARestoredPlanRenamesNoInputTwi
   directory.write_file("run/plan.json", backup);
   plan_tables(arguments);
   EXPECT_EQ(read_wiring("A"), wiring);
+}
+
+TEST_F(DeviceIdentity, TheReportAndTheTemplateGiveEachDirection) {
+  const auto expect_directions = [&](const std::string& substation,
+                                     const std::map<std::string, std::string>& expected) {
+    std::filesystem::remove(get_path("output.log"));
+    run_program({"wabp", "scd", "--template", "--config", get_path("run/nodes/" + substation + "/config.toml")});
+    for (const auto& [name, direction] : expected) {
+      EXPECT_THAT(read_output(), HasSubstr(fmt::format(R"("current","{}",,,,"{}")", name, direction)));
+      EXPECT_THAT(directory.read_file("run/report.html"),
+                  HasSubstr(fmt::format("{}, {}: {}", substation, name, direction)));
+    }
+  };
+  expect_directions("A", {{"BC", "from RES to MAIN"}, {"Q1", "away from MAIN + RES"}});
+  expect_directions("B", {{"CB2", "away from N0"}, {"CB3", "away from BB2"}, {"feeder at N1", "into N1"}});
+  replace_text("BtoC,N1,BusC,15\n", "");
+  plan_tables();
+  expect_directions("B", {{"CB2", "away from N1"}, {"CB3", "away from N1"}, {"feeder at N1", "away from N1"}});
 }
 
 TEST_F(DeviceIdentity, ADerivedInfeedStaysAtARenamedBus) {

@@ -7,6 +7,7 @@
 #include "planning/planner/assessment/link_advice.hpp"
 #include "planning/planner/partition/lower_bound.hpp"
 #include "planning/planner/plan_assembly.hpp"
+#include "planning/planner/zone_settings.hpp"
 
 namespace wabp {
 namespace {
@@ -19,6 +20,18 @@ bool is_eased_by_more_areas(const ConstraintViolation& violation) {
   return violation.constraint == PlanConstraint::path_delay || violation.constraint == PlanConstraint::link_load;
 }
 
+/// Release 0.7.0 left an override on a bus that a revision had made part of another zone.
+void add_override_warnings(const Plan& plan, std::vector<std::string>& warnings) {
+  for (BusIndex bus = 0; bus < plan.grid.buses.size(); ++bus) {
+    if (const ZoneConfig& zone = get_bus_zone(plan, bus); plan.bus_zones[bus] != zone.id && has_override(plan, zone)) {
+      warnings.insert(
+          warnings.begin(),
+          fmt::format(R"(the entry "{}" of zone_overrides has no effect, because that bus is in the zone "{}")",
+                      zone.name, get_covering_zone(plan, bus).name));
+    }
+  }
+}
+
 }  // namespace
 
 PlanAssessment assess_plan(const Plan& plan) {
@@ -28,6 +41,7 @@ PlanAssessment assess_plan(const Plan& plan) {
                             .warnings = list_witness_warnings(plan, cuts),
                             .unknown_class_cts = list_unknown_class_cts(plan),
                             .zones = predict_latencies(plan, cuts)};
+  add_override_warnings(plan, assessment.warnings);
   assessment.advice = make_advice(plan, assessment.violations);
   assessment.late_zone_count = std::ranges::count_if(assessment.zones, [&](const ZonePrediction& zone) {
     return zone.get_worst_latency_ms() > to_milliseconds(plan.areas[zone.area].timing.command_deadline);

@@ -203,7 +203,8 @@ class ChangeReport {
       if (direction == CtDirection::reversed) {
         add_line(R"(changed: terminal "{}": positive direction; the scale of its inputs is negated)", name);
       } else if (direction == CtDirection::unknown) {
-        add_line(R"(to do: {}: check the polarity of "{}", which is on another bus)", config->substation.name, name);
+        add_line(R"(to do: {}: check the polarity of "{}", which has other connections)", config->substation.name,
+                 name);
       }
     }
     compare_plant_data(old_config->substation.terminals, config->substation.terminals, wiring);

@@ -91,9 +91,9 @@ void keep_ct_polarities(const WiringChanges& wiring, const std::string& node_nam
     const CtDirection direction = entry == wiring.ct_directions.end() ? CtDirection::unchanged : entry->second;
     if (direction == CtDirection::unknown) {
       throw InputError(fmt::format(
-          R"(the breaker "{0}" is between other nodes, so the polarity of its CT is unknown. If a node only has a new )"
-          R"(name, pass --rename for it. Otherwise delete the input of "{0}" from [equipment] of {1}, and enter it )"
-          "again after this revision",
+          R"("{0}" has other connections than when its input was entered, so the polarity of its CT is unknown. )"
+          R"(If a node only has a new name, pass --rename for it. Otherwise delete the input of "{0}" from )"
+          "[equipment] of {1}, and enter it again after this revision",
           entry->first, node_name));
     }
     if (direction == CtDirection::reversed) {

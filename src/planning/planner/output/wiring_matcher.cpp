@@ -55,10 +55,20 @@ WiringChanges WiringMatcher::match_wiring(const SubstationConfig& existing, cons
   for (const TerminalConfig& old_terminal : existing.terminals) {
     if (const auto match = matches.find(old_terminal.id); match != matches.end() && !old_terminal.opposite_of) {
       const std::string& name = changes.terminals[old_terminal.name] = match->second->config.name;
-      changes.ct_directions[name] = find_ct_direction(old_terminal, *match->second);
+      changes.ct_directions[name] = find_ct_direction(*devices_.find_identity(old_terminal.id), *match->second);
     } else if (!old_terminal.opposite_of &&
                std::ranges::count(config.terminals, old_terminal.name, &TerminalConfig::name) > 0) {
       changes.terminals[old_terminal.name] = make_former_name(old_terminal.name);
+    }
+  }
+  // The file may still have the input of a device that returns, with the sign that one of its former terminals needed.
+  for (const TerminalConfig& terminal : config.terminals) {
+    const auto has_other_direction = [&](const TerminalIdentity* identity) {
+      return find_ct_direction(*identity, *devices_.find_terminal(terminal.id)) != CtDirection::unchanged;
+    };
+    if (!terminal.opposite_of && !changes.ct_directions.contains(terminal.name) &&
+        std::ranges::any_of(devices_.get_device_identities(terminal.id), has_other_direction)) {
+      changes.ct_directions[terminal.name] = CtDirection::unknown;
     }
   }
   std::set<std::string> names = list_disconnector_names(config);
@@ -108,7 +118,7 @@ const std::string& WiringMatcher::find_planned_name(const TerminalConfig& termin
              : devices[index].name;
 }
 
-CtDirection WiringMatcher::find_ct_direction(const TerminalConfig& old_terminal, const PlanTerminal& terminal) const {
+CtDirection WiringMatcher::find_ct_direction(const TerminalIdentity& old_terminal, const PlanTerminal& terminal) const {
   if (terminal.branch || plan_.permanent_ids.get_id(terminal.config.id) == old_terminal.id) {
     return CtDirection::unchanged;
   }
@@ -117,8 +127,7 @@ CtDirection WiringMatcher::find_ct_direction(const TerminalConfig& old_terminal,
   };
   if (!terminal.switch_index) {
     // A feeder's current is positive out of a busbar, but into the zone of a branch.
-    return get_direction(devices_.find_identity(old_terminal.id)->switchgear.has_value() !=
-                         terminal.element.has_value());
+    return get_direction(old_terminal.switchgear.has_value() != terminal.element.has_value());
   }
   const PlanTerminal* planned = previous_devices_.find_terminal(old_terminal.id);
   if (planned == nullptr || !planned->switch_index) {

@@ -36,7 +36,7 @@ class WiringMatcher {
   [[nodiscard]] Renames match_buses(const SubstationConfig& existing) const;
   [[nodiscard]] Renames match_disconnectors(const SubstationConfig& existing) const;
   [[nodiscard]] const std::string& find_planned_name(const TerminalConfig& terminal, std::size_t index) const;
-  [[nodiscard]] CtDirection find_ct_direction(const TerminalConfig& old_terminal, const PlanTerminal& terminal) const;
+  [[nodiscard]] CtDirection find_ct_direction(const TerminalIdentity& old_terminal, const PlanTerminal& terminal) const;
   [[nodiscard]] std::optional<bool> is_in_front(const PlanTerminal& terminal, BusId bus) const;
 
   const Plan& previous_;

@@ -8,6 +8,7 @@ DeviceIndex::DeviceIndex(const Plan& plan) {
   }
   for (const TerminalIdentity& identity : plan.registry.terminals) {
     identities_[identity.id] = &identity;
+    device_identities_[make_device_key(identity)].push_back(&identity);
   }
   for (const PlanTerminal& terminal : plan.terminals) {
     const TerminalId id = plan.permanent_ids.get_id(terminal.config.id);
@@ -40,6 +41,10 @@ std::map<TerminalId, const PlanTerminal*> DeviceIndex::match_terminals(const std
     }
   }
   return matches;
+}
+
+const std::vector<const TerminalIdentity*>& DeviceIndex::get_device_identities(TerminalId terminal) const {
+  return device_identities_.at(make_device_key(*identities_.at(terminal)));
 }
 
 DeviceIndex::DeviceKey DeviceIndex::make_device_key(const TerminalIdentity& identity) const {

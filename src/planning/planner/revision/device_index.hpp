@@ -23,6 +23,9 @@ class DeviceIndex {
   /// same device. Omits those whose device is gone.
   [[nodiscard]] std::map<TerminalId, const PlanTerminal*> match_terminals(const std::set<TerminalId>& former_ids) const;
 
+  /// Returns the registry's entries for the device of the plan's terminal with the permanent id `terminal`.
+  [[nodiscard]] const std::vector<const TerminalIdentity*>& get_device_identities(TerminalId terminal) const;
+
  private:
   /// A listed breaker, and whether the terminal is its opposite one; or a bus, with the name of the branch that ends
   /// there or "" for its feeder.
@@ -34,6 +37,7 @@ class DeviceIndex {
   std::map<TerminalId, const TerminalIdentity*> identities_;
   std::map<TerminalId, const PlanTerminal*> terminals_;
   std::map<DeviceKey, TerminalId> device_terminals_;
+  std::map<DeviceKey, std::vector<const TerminalIdentity*>> device_identities_;
 };
 
 }  // namespace wabp
