@@ -43,7 +43,8 @@ struct TargetLocation {
   std::uint8_t zone_kind = 0;
   /// That of a breaker, or of a zone that is neither a line nor a transformer.
   NodeId substation{};
-  /// The ends of the line or transformer that the target belongs to, in ascending order. Empty if none is known.
+  /// The ends of the line or transformer that the target belongs to, in ascending order. Empty if none is known, and
+  /// after release 0.7.0 for a breaker of ZoneConfig::terminal_names.
   SubstationSet branch_substations;
   /// The target's ZoneConfig::plant_tag, 0 if it has none, or nullopt if that is not known.
   std::optional<std::uint32_t> plant_tag;

@@ -124,8 +124,8 @@ OrderTarget resolve_targets(const MasterClients& masters, const TargetSelection&
     const OperatorOrder order{.area = catalog->get_area().id, .scope = scope, .target = target.id};
     if (concerns_substation(order, catalog->get_master().zones, std::nullopt)) {
       target.areas.insert(order.area);
-      // Only the owner of a breaker's line knows its ends.
-      if (!target.location || target.location->branch_substations.empty()) {
+      // Only the owner of a breaker's line knows its ends and its plant tag.
+      if (!target.location || (target.location->branch_substations.empty() && !target.location->plant_tag)) {
         target.location = find_target_location(order, catalog->get_master().zones);
       }
     }

@@ -11,6 +11,10 @@ std::optional<TargetLocation> find_breaker_location(TerminalId breaker, const st
     if (const auto match = std::ranges::find(zone.breakers, breaker, &ZoneTerminal::terminal);
         match != zone.breakers.end()) {
       location = {.substation = match->substation};
+      // A listed breaker can lie between two branches, of which a node may know either one.
+      if (zone.terminal_names && std::ranges::count(*zone.terminal_names, breaker, &TerminalName::terminal) > 0) {
+        break;
+      }
       if (is_branch_kind(zone.kind)) {
         location->branch_substations = get_substations(zone.terminals);
         break;
