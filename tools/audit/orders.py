@@ -20,6 +20,8 @@ MAX_ORDER_DURATION = 4500 * MILLISECOND
 HTTP_READ_TIMEOUT = 2000 * MILLISECOND
 # Between an execution and its trip signal.
 MAX_SIGNAL_DELAY = 3 * MILLISECOND
+# ZoneKind::breaker_failure
+BREAKER_FAILURE_KIND = 3
 
 
 class Setting(NamedTuple):
@@ -34,6 +36,13 @@ class Setting(NamedTuple):
         if self.is_area_wide():
             return self.target in history.get_zone_areas(zone.id)
         return bool(self.target == (zone.id if self.scope == "zone" else breaker))
+
+    def may_withhold_breaker(self, history: History, zone: Any, breaker: int) -> bool:
+        """An area's order keeps another area's breaker-failure stage from the breakers of its buses and inner lines."""
+        areas = {area for other in history.zones if other.kind != BREAKER_FAILURE_KIND
+                 and any(item.terminal == breaker for item in other.breakers)
+                 for area in history.get_zone_areas(other.id)}
+        return self.is_area_wide() and zone.kind == BREAKER_FAILURE_KIND and self.target in areas
 
 
 @dataclass
@@ -57,7 +66,9 @@ class Inhibition:
         """A rollout copies an area's order to each zone that leaves, and the area's reversal does not lift that."""
         if self.setting.is_area_wide() and zone.id in history.new_areas:
             start = min(start, history.rollout_span[0])
-        return self.may_be_in_force(start, end) and self.setting.may_cover_breaker(history, zone, breaker)
+        return self.may_be_in_force(start, end) and (
+            self.setting.may_cover_breaker(history, zone, breaker)
+            or self.setting.may_withhold_breaker(history, zone, breaker))
 
     def is_confirmed(self, start: int, end: int) -> bool:
         return bool(self.order["exit_status"] == 0 and self.order["ended_at"] < start and end < self.reversible_from)

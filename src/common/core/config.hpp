@@ -39,6 +39,23 @@ struct FormerArea {
 };
 BOOST_DESCRIBE_STRUCT(FormerArea, (), (area, until_revision, was_in_initial_shadow_mode))
 
+/// A zone of an earlier revision that had some of another zone's plant.
+struct ZonePredecessor {
+  ZoneId zone{};
+  /// Its last ZoneConfig::generation with that plant.
+  std::uint32_t generation = 0;
+};
+BOOST_DESCRIBE_STRUCT(ZonePredecessor, (), (zone, generation))
+
+/// `breaker` has replaced the id `predecessor` of an earlier revision.
+struct BreakerPredecessor {
+  TerminalId breaker{};
+  TerminalId predecessor{};
+
+  bool operator==(const BreakerPredecessor&) const = default;
+};
+BOOST_DESCRIBE_STRUCT(BreakerPredecessor, (), (breaker, predecessor))
+
 /// The terminals around one node at which a line or transformer ends, and their breakers.
 struct ZoneEnd {
   std::vector<TerminalId> terminals;
@@ -56,6 +73,9 @@ struct FarBreakers {
   bool operator==(const FarBreakers&) const = default;
 };
 BOOST_DESCRIBE_STRUCT(FarBreakers, (), (terminal, breakers))
+
+/// Ends the name of a breaker's second terminal, and so of that terminal's failure zone.
+inline constexpr const char* kOppositeTerminalSuffix = " (reverse)";
 
 struct TerminalName {
   TerminalId terminal{};
@@ -123,7 +143,19 @@ struct ZoneConfig {
   std::optional<bool> is_junction_feeder;
   /// Present exactly in a zone of the kind `dead_station`.
   std::optional<DeadStationConfig> dead_station;
+  /// Counts the revisions in which the zone kept its id, but gained another zone's plant or lost some to one.
+  std::optional<std::uint32_t> generation;
+  /// Their blocks and shadow modes bind this zone too.
+  std::optional<std::vector<ZonePredecessor>> predecessors;
+  /// Of `breakers`. A predecessor's block binds its breaker too.
+  std::optional<std::vector<BreakerPredecessor>> breaker_predecessors;
 
+  std::span<const ZonePredecessor> get_predecessors() const {
+    return predecessors ? std::span(*predecessors) : std::span<const ZonePredecessor>();
+  }
+  std::span<const BreakerPredecessor> get_breaker_predecessors() const {
+    return breaker_predecessors ? std::span(*breaker_predecessors) : std::span<const BreakerPredecessor>();
+  }
   std::span<const ZoneEnd> get_ends() const { return ends ? std::span(*ends) : std::span<const ZoneEnd>(); }
   std::span<const FarBreakers> get_far_breakers() const {
     return far_breakers ? std::span(*far_breakers) : std::span<const FarBreakers>();
@@ -132,7 +164,7 @@ struct ZoneConfig {
 BOOST_DESCRIBE_STRUCT(ZoneConfig, (),
                       (id, name, kind, area, terminals, breakers, settings, alternate_settings, former_areas, plant_tag,
                        ownership_id, has_gained_breaker, ends, far_breakers, terminal_names, busbar_breakers,
-                       is_junction_feeder, dead_station))
+                       is_junction_feeder, dead_station, generation, predecessors, breaker_predecessors))
 
 struct TimingSettings {
   /// From the last required frame to the last instant at which a command may execute.

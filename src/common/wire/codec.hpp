@@ -38,6 +38,8 @@ inline constexpr std::uint8_t kHasLocationBit = 1U << 7U;
 inline constexpr std::uint8_t kHasRevisionBit = 1U << 6U;
 /// Likewise for OperatorOrder::ownership_id.
 inline constexpr std::uint8_t kHasOwnershipIdBit = 1U << 5U;
+/// Likewise for OperatorOrder::zone_generation.
+inline constexpr std::uint8_t kHasZoneGenerationBit = 1U << 4U;
 /// TerminalRecord::unit_skew is encoded in the four high bits of the exponent of TerminalRecord::currents.
 inline constexpr std::uint8_t kUnitSkewFactor = 1U << 4U;
 
@@ -274,7 +276,8 @@ class Encoder {
     write(order.action);
     write(static_cast<std::uint8_t>(to_underlying(order.scope) | (order.location ? kHasLocationBit : 0) |
                                     (order.revision != 0 ? kHasRevisionBit : 0) |
-                                    (order.ownership_id != 0 ? kHasOwnershipIdBit : 0)));
+                                    (order.ownership_id != 0 ? kHasOwnershipIdBit : 0) |
+                                    (order.zone_generation != 0 ? kHasZoneGenerationBit : 0)));
     write(order.target);
     write(order.issued_at);
     write(order.operator_name);
@@ -282,7 +285,7 @@ class Encoder {
     if (order.location) {
       write(*order.location);
     }
-    for (const std::uint32_t value : {order.revision, order.ownership_id}) {
+    for (const std::uint32_t value : {order.revision, order.ownership_id, order.zone_generation}) {
       if (value != 0) {
         write(value);
       }
@@ -472,7 +475,7 @@ class Decoder {
     read(order.area);
     read(order.action);
     const auto scope_byte = read_value<std::uint8_t>();
-    order.scope = static_cast<OrderScope>(scope_byte % kHasOwnershipIdBit);
+    order.scope = static_cast<OrderScope>(scope_byte % kHasZoneGenerationBit);
     check_enumerator(order.scope);
     read(order.target);
     read(order.issued_at);
@@ -482,8 +485,9 @@ class Decoder {
     if (scope_byte >= kHasLocationBit) {
       read(order.location.emplace());
     }
-    for (const auto& [bit, value] :
-         {std::pair(kHasRevisionBit, &order.revision), {kHasOwnershipIdBit, &order.ownership_id}}) {
+    for (const auto& [bit, value] : {std::pair(kHasRevisionBit, &order.revision),
+                                     {kHasOwnershipIdBit, &order.ownership_id},
+                                     {kHasZoneGenerationBit, &order.zone_generation}}) {
       *value = 0;
       if ((scope_byte & bit) != 0) {
         read(*value);

@@ -265,8 +265,11 @@ void OrderReplicator::add_status(MasterStatus& status) const {
   replica_.raise_rollout_alarms(status.alarms);
   table.fill_orders(status.settings, [](const OperatorOrder& order) { return !sets_ownership(order.action); });
   table.fill_orders(status.active_orders, [&](const OperatorOrder& order) {
+    const auto is_inhibited_target = [&](const ZoneConfig& zone) {
+      return covers_zone(order, zone) && table.find_zone_inhibition(zone.id);
+    };
     return order.action == OrderAction::shadow_on && order.scope == OrderScope::zone
-               ? table.find_zone_inhibition(ZoneId{order.target}).has_value()
+               ? std::ranges::any_of(config_.zones, is_inhibited_target)
                : is_inhibiting(order.action);
   });
   status.zone_ownerships.resize(config_.zones.size());

@@ -88,6 +88,12 @@ DryRunVerdict DryRunExecutor::judge_zone(const LocalZone& zone, const DryRun& ru
   if (run.is_shadow || order_receiver_.get_orders().is_shadow_mode(zone.config->id)) {
     return {Verdict::shadow};
   }
+  // The master has no such order, and reads a lasting `blocked` as a table that differs from its own.
+  if (std::ranges::any_of(zone.config->breakers, [&](const ZoneTerminal& breaker) {
+        return order_receiver_.is_withheld_by_own_area(breaker.terminal);
+      })) {
+    return {order_receiver_.is_own_area_in_shadow_mode() ? Verdict::shadow : Verdict::partly_blocked};
+  }
   const bool is_blocked = std::ranges::any_of(zone.config->breakers, [&](const ZoneTerminal& breaker) {
     return breaker.substation == station_.config.id && order_receiver_.is_blocked(zone.config->id, breaker.terminal);
   });

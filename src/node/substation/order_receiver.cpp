@@ -3,12 +3,32 @@
 #include "protocol/orders/order_signature.hpp"
 
 namespace wabp {
+namespace {
+
+std::vector<TerminalId> list_inner_breakers(const SubstationConfig& config, const AreaConfig& area) {
+  const AreaId own_area = config.areas.front().id;
+  std::vector<TerminalId> breakers;
+  for (const TerminalConfig& terminal : config.terminals) {
+    const auto is_tie_line = [&](const ZoneConfig& zone) {
+      return is_branch_kind(zone.kind) && std::ranges::count(zone.breakers, terminal.id, &ZoneTerminal::terminal) > 0 &&
+             (zone.area != own_area || std::ranges::find_first_of(zone.terminals, area.substations, {},
+                                                                  &ZoneTerminal::substation) != zone.terminals.end());
+    };
+    if (area.id != own_area && std::ranges::none_of(config.zones, is_tie_line)) {
+      breakers.push_back(terminal.id);
+    }
+  }
+  return breakers;
+}
+
+}  // namespace
 
 OrderReceiver::OrderReceiver(StationServices& station, const AreaConfig& area, const std::vector<LocalZone>& zones,
                              Timestamp started_at)
     : station_(station),
       area_(area),
       zones_(zones),
+      inner_breakers_(list_inner_breakers(station.config, area)),
       replica_(area, station.config.zones, OrderRole::substation, station.log, started_at),
       links_{OrderLink(replica_, area.masters[0], 0, station.endpoint),
              OrderLink(replica_, area.masters[1], 1, station.endpoint)} {
@@ -18,16 +38,27 @@ OrderReceiver::OrderReceiver(StationServices& station, const AreaConfig& area, c
   }
 }
 
+bool OrderReceiver::knows_orders(const ZoneConfig& zone) const {
+  return has_recovered() && (get_own_replica().has_recovered ||
+                             std::ranges::find_first_of(zone.breakers, inner_breakers_, {}, &ZoneTerminal::terminal) ==
+                                 zone.breakers.end());
+}
+
+bool OrderReceiver::is_withheld_by_own_area(TerminalId breaker) const {
+  return std::ranges::count(inner_breakers_, breaker) > 0 &&
+         (is_own_area_in_shadow_mode() || get_own_replica().table.has_block(OrderScope::area, 0));
+}
+
 bool OrderReceiver::is_blocked(ZoneId zone, TerminalId breaker) const {
   const OperatorOrder setting{.scope = OrderScope::breaker, .target = to_underlying(breaker)};
-  const OrderTable& own_table = station_.order_replicas.front()->table;
-  if (own_table.has_block(setting.scope, setting.target)) {
+  const OrderTable& own_table = get_own_replica().table;
+  if (const std::optional<Timestamp> blocked_at = own_table.find_block_time(setting.scope, setting.target)) {
     const SignedOrder* order = replica_.table.find_setting_order(setting);
-    if (order == nullptr || order->order.issued_at <= own_table.find_setting_order(setting)->order.issued_at) {
+    if (order == nullptr || order->order.issued_at <= *blocked_at) {
       return true;
     }
   }
-  return replica_.table.is_blocked(zone, breaker);
+  return is_withheld_by_own_area(breaker) || replica_.table.is_blocked(zone, breaker);
 }
 
 bool OrderReceiver::awaits_own_area() const {
@@ -137,7 +168,7 @@ std::optional<Verdict> OrderReceiver::find_test_error(const TripTest& test, Dura
 void OrderReceiver::test_breakers(const OperatorOrder& order, Timestamp now) {
   for (const TerminalConfig& terminal : station_.config.terminals) {
     const auto includes_breaker = [&](const LocalZone& zone) {
-      return covers_breaker(order, zone.config->id, terminal.id) &&
+      return covers_breaker(order, *zone.config, terminal.id) &&
              std::ranges::count(zone.config->breakers, terminal.id, &ZoneTerminal::terminal) > 0;
     };
     if (std::ranges::any_of(zones_, includes_breaker)) {

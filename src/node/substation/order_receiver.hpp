@@ -25,12 +25,19 @@ class OrderReceiver {
   bool has_recovered() const { return replica_.has_recovered; }
   /// For a process that replaces one that had recovered.
   void set_recovered(bool value) { replica_.has_recovered = value && !awaits_own_area(); }
-  /// Also true if the substation's own area has a block of `breaker`, unless this area has a later unblock.
+  /// Returns whether the orders that bind `zone` are known: this area's and, for an inner breaker, the own area's.
+  bool knows_orders(const ZoneConfig& zone) const;
+  /// Also true if the substation's own area has a block of `breaker`, unless this area has a later unblock, and if
+  /// is_withheld_by_own_area() holds.
   bool is_blocked(ZoneId zone, TerminalId breaker) const;
+  /// Returns whether `breaker` is an inner one, and the substation's own area is blocked or in shadow mode.
+  bool is_withheld_by_own_area(TerminalId breaker) const;
+  bool is_own_area_in_shadow_mode() const { return get_own_replica().table.is_shadow_mode(); }
   OrderTable& get_orders() { return replica_.table; }
   const OrderTable& get_orders() const { return replica_.table; }
 
  private:
+  const OrderReplica& get_own_replica() const { return *station_.order_replicas.front(); }
   void update_recovery();
   /// Asks other substations whether they hold the orders that a master has sent and this node cannot verify.
   void send_queries(Timestamp now);
@@ -42,6 +49,9 @@ class OrderReceiver {
   StationServices& station_;
   const AreaConfig& area_;
   const std::vector<LocalZone>& zones_;
+  /// If this is not the substation's own area: its breakers that bound no tie line, which this area trips only when a
+  /// tie line's breaker fails.
+  std::vector<TerminalId> inner_breakers_;
   OrderReplica replica_;
   /// In the order of AreaConfig::masters.
   std::array<OrderLink, 2> links_;

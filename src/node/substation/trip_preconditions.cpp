@@ -16,8 +16,8 @@ std::optional<Verdict> find_command_error(const LocalZone& zone, ConfigHash conf
   return std::nullopt;
 }
 
-std::optional<Verdict> find_readiness_error(const ZoneConfig& /*zone*/, const OrderReceiver& order_receiver) {
-  if (!order_receiver.has_recovered()) {
+std::optional<Verdict> find_readiness_error(const ZoneConfig& zone, const OrderReceiver& order_receiver) {
+  if (!order_receiver.knows_orders(zone)) {
     return Verdict::orders_unknown;
   }
   return std::nullopt;

@@ -35,7 +35,7 @@ OrderedJson describe_node(const std::string& name, AreaId area, Epoch epoch, con
 bool is_blocked(const ZoneConfig& zone, const std::vector<OperatorOrder>& orders) {
   return std::ranges::any_of(orders, [&](const OperatorOrder& order) {
     return order.action == OrderAction::block && std::ranges::any_of(zone.breakers, [&](const ZoneTerminal& breaker) {
-             return covers_breaker(order, zone.id, breaker.terminal);
+             return covers_breaker(order, zone, breaker.terminal);
            });
   });
 }

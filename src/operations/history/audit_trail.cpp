@@ -1,9 +1,11 @@
 #include "operations/history/audit_trail.hpp"
 
 #include <arpa/inet.h>
+#include <fmt/format.h>
 
 #include "operations/history/entry_range.hpp"
 #include "operations/history/text_formats.hpp"
+#include "protocol/orders/order_table.hpp"
 #include "protocol/orders/target_location.hpp"
 
 namespace wabp {
@@ -13,20 +15,32 @@ bool has_order_target(const AreaCatalog& catalog, const OperatorOrder& order) {
   const bool has_id = order.scope == OrderScope::zone
                           ? catalog.find_zone(ZoneId{order.target}) != nullptr
                           : order.scope != OrderScope::breaker || catalog.has_terminal(TerminalId{order.target});
-  return has_id && !targets_other_plant(order, catalog.get_master().zones);
+  const std::vector<ZoneConfig>& zones = catalog.get_master().zones;
+  const bool has_generation = !is_setting(order.action) || sets_ownership(order.action) ||
+                              order.zone_generation == get_target_generation(order, zones);
+  return has_id && has_generation && !targets_other_plant(order, zones);
 }
 
 std::string get_target_name(const AreaCatalog& catalog, const OperatorOrder& order) {
   if (order.action == OrderAction::handover) {
     return catalog.get_node_name(static_cast<NodeId>(order.target));
   }
-  if (!has_order_target(catalog, order)) {
-    return (order.scope == OrderScope::breaker ? "unknown/" : "") + std::to_string(order.target);
+  if (order.scope == OrderScope::area) {
+    return "";
   }
-  if (order.scope == OrderScope::zone) {
-    return catalog.find_zone(ZoneId{order.target})->name;
+  const auto get_element_name = [&](std::uint32_t id) {
+    return order.scope == OrderScope::zone ? catalog.find_zone(ZoneId{id})->name
+                                           : catalog.get_terminal_name(TerminalId{id});
+  };
+  if (has_order_target(catalog, order)) {
+    return get_element_name(order.target);
   }
-  return order.scope == OrderScope::breaker ? catalog.get_terminal_name(TerminalId{order.target}) : "";
+  std::vector<std::string> successor_names;
+  if (const std::vector<ZoneConfig>& zones = catalog.get_master().zones; !targets_other_plant(order, zones)) {
+    std::ranges::transform(list_bound_targets(order, zones), std::back_inserter(successor_names), get_element_name);
+  }
+  return successor_names.empty() ? (order.scope == OrderScope::breaker ? "unknown/" : "") + std::to_string(order.target)
+                                 : fmt::to_string(fmt::join(successor_names, ", "));
 }
 
 template <class Entry>

@@ -273,7 +273,8 @@ void follow_postdated_order(const OrderRecipient& recipient, OperatorOrder& orde
     const OperatorOrder postdated{.action = parse_enum<OrderAction>(row.at("action").get<std::string>()).value(),
                                   .scope = parse_enum<OrderScope>(row.at("scope").get<std::string>()).value(),
                                   .target = row.at("target_id"),
-                                  .issued_at = parse_time(row.at("time"))};
+                                  .issued_at = parse_time(row.at("time")),
+                                  .zone_generation = order.zone_generation};
     // A master whose own clock is behind lists ordinary orders too.
     if (have_same_setting(postdated, order) && is_postdated(postdated, read_system_time())) {
       order.issued_at = std::max(order.issued_at, postdated.issued_at + 1ms);

@@ -1,6 +1,8 @@
 #include "operations/monitor/order_continuity.hpp"
 
 #include <fmt/format.h>
+#include <boost/algorithm/string/finder.hpp>
+#include <boost/algorithm/string/iter_find.hpp>
 
 #include "common/core/errors.hpp"
 #include "operations/history/audit_trail.hpp"
@@ -39,19 +41,30 @@ std::string find_order_source_error(const MasterClient& master) {
   return "";
 }
 
+/// Returns whether `zone` has the name of `predecessor`, or one of its busbars. The name of a double busbar's zone
+/// joins those of its busbars.
+bool have_same_plant_name(const ZoneConfig& predecessor, const ZoneConfig& zone) {
+  const auto split_name = [](const ZoneConfig& named) {
+    std::vector<std::string> parts;
+    return named.kind == ZoneKind::bus ? boost::iter_split(parts, named.name, boost::first_finder(" + "))
+                                       : std::vector{named.name};
+  };
+  const std::vector<std::string> names = split_name(zone);
+  return std::ranges::find_first_of(names, split_name(predecessor)) != names.end();
+}
+
 /// The blocks of a zone that moves are left to its rollout.
 class OrderContinuityCheck {
  public:
   OrderContinuityCheck(const MasterClients& masters, const Plan& plan)
       : masters_(masters), files_{list_area_configs(masters), make_area_masters(plan)} {
-    for (const MasterConfig& master : files_.planned) {
-      for (const ZoneConfig& zone : master.zones) {
-        planned_zones_.insert(zone.id);
-        for (const ZoneTerminal& breaker : zone.breakers) {
-          planned_breakers_.insert(breaker.terminal);
-        }
+    for (const auto& [id, zone] : planned_zones_) {
+      for (const ZoneTerminal& breaker : zone.breakers) {
+        kept_breakers_.insert(breaker.terminal);
       }
+      kept_zones_.insert(id);
     }
+    add_continued_plant();
     for (const MasterConfig& master : files_.running) {
       for (const ZoneConfig& zone : master.zones) {
         for (const ZoneTerminal& breaker : zone.breakers) {
@@ -64,20 +77,19 @@ class OrderContinuityCheck {
   void check_removed_plant(const std::set<ZoneId>& renumbered_zones) {
     for (const MasterConfig& master : files_.running) {
       for (const ZoneConfig& zone : master.zones) {
-        if (!planned_zones_.contains(zone.id)) {
-          reject_block(zone.area, OrderScope::zone, to_underlying(zone.id), kGoneAdvice);
+        if (!kept_zones_.contains(zone.id)) {
+          reject_block(find_zone_block(zone), kGoneAdvice);
         }
         for (const ZoneTerminal& breaker : zone.breakers) {
-          if (!planned_breakers_.contains(breaker.terminal)) {
-            reject_block(zone.area, OrderScope::breaker, to_underlying(breaker.terminal), kGoneAdvice);
+          if (!kept_breakers_.contains(breaker.terminal)) {
+            reject_block(find_breaker_block(zone.area, zone, breaker.terminal), kGoneAdvice);
           }
         }
         const auto is_blocked = [&](const ZoneTerminal& end) {
-          return find_block(zone.area, OrderScope::breaker, to_underlying(end.terminal)) != nullptr;
+          return find_breaker_block(zone.area, zone, end.terminal) != nullptr;
         };
         if (renumbered_zones.contains(zone.id) &&
-            (find_block(zone.area, OrderScope::zone, to_underlying(zone.id)) != nullptr ||
-             std::ranges::any_of(zone.terminals, is_blocked))) {
+            (find_zone_block(zone) != nullptr || std::ranges::any_of(zone.terminals, is_blocked))) {
           throw InputError(describe_renumbered_circuit(zone.name, "a block"));
         }
       }
@@ -96,7 +108,7 @@ class OrderContinuityCheck {
       for (const ZoneConfig& zone : master.zones) {
         for (const ZoneTerminal& breaker : zone.breakers) {
           if (!moved_zones.contains(zone.id)) {
-            check_gained_breaker(zone.area, breaker.terminal);
+            check_gained_breaker(zone, breaker.terminal);
           }
         }
       }
@@ -104,19 +116,41 @@ class OrderContinuityCheck {
   }
 
  private:
-  void check_gained_breaker(AreaId area, TerminalId breaker) {
-    const std::set<AreaId>& running_areas = breaker_areas_[breaker];
-    if (running_areas.empty() || running_areas.contains(area)) {
+  /// Plant that keeps its name keeps its blocks under a new id, and so does a busbar that joins others.
+  void add_continued_plant() {
+    const ZonesById running_zones = index_master_zones(files_.running);
+    for (const auto& [id, zone] : planned_zones_) {
+      for (const ZonePredecessor& predecessor : zone.get_predecessors()) {
+        const auto running = running_zones.find(predecessor.zone);
+        if (running == running_zones.end() || !have_same_plant_name(running->second, zone)) {
+          continue;
+        }
+        kept_zones_.insert(predecessor.zone);
+        if (zone.kind == ZoneKind::breaker_failure) {
+          kept_breakers_.insert(running->second.terminals.front().terminal);
+        }
+      }
+    }
+  }
+
+  void check_gained_breaker(const ZoneConfig& zone, TerminalId breaker) {
+    std::set<AreaId> running_areas = breaker_areas_[breaker];
+    for (const BreakerPredecessor& entry : zone.get_breaker_predecessors()) {
+      if (entry.breaker == breaker) {
+        running_areas.merge(std::set(breaker_areas_[entry.predecessor]));
+      }
+    }
+    if (running_areas.empty() || running_areas.contains(zone.area)) {
       return;
     }
     for (const AreaId other : running_areas) {
-      reject_block(other, OrderScope::breaker, to_underlying(breaker),
+      reject_block(find_breaker_block(other, zone, breaker),
                    fmt::format("area {} will command that breaker too. Lift the block first, and give it again once "
                                "the new files run",
-                               to_underlying(area)));
+                               to_underlying(zone.area)));
     }
     // The area may have missed an unblock while it did not have the breaker.
-    reject_block(area, OrderScope::breaker, to_underlying(breaker),
+    reject_block(find_breaker_block(zone.area, zone, breaker),
                  "the new plan would put it in force again. Lift it with `wabp unblock` first");
   }
 
@@ -143,7 +177,9 @@ class OrderContinuityCheck {
     try {
       if (const auto orders = is_new ? fetch_logged_orders(masters_, area) : std::nullopt) {
         entry->second.emplace();
-        for (const OperatorOrder& order : *orders) {
+        for (OperatorOrder order : *orders) {
+          // Release 0.6.0 also logged other areas' orders on zones and breakers.
+          order.area = order.scope == OrderScope::area ? order.area : area;
           if (is_setting(order.action)) {
             entry->second->merge_order(order);
           }
@@ -159,18 +195,29 @@ class OrderContinuityCheck {
   }
 
   /// Also finds the shadow mode that an operator has given to a zone.
-  const OperatorOrder* find_block(AreaId area, OrderScope scope, std::uint32_t target) {
+  const OperatorOrder* find_block(AreaId area, OrderScope scope, const ZoneConfig& zone, TerminalId breaker) {
     const std::optional<RolloutState>& state = read_state(area);
-    const OperatorOrder* order = state ? state->find_order({area, OrderAction::block, scope, target}) : nullptr;
-    if (order != nullptr && is_inhibiting(order->action)) {
-      return order;
+    if (!state) {
+      return nullptr;
     }
-    order = state ? state->find_order({area, OrderAction::shadow_on, scope, target}) : nullptr;
-    return order != nullptr && is_inhibiting(order->action) && order->revision != kInheritedRevision ? order : nullptr;
+    const auto order = std::ranges::find_if(state->orders, [&](const OperatorOrder& candidate) {
+      return is_inhibiting(candidate.action) && candidate.scope == scope && covers_breaker(candidate, zone, breaker) &&
+             (candidate.action == OrderAction::block || candidate.revision != kInheritedRevision);
+    });
+    return order == state->orders.end() ? nullptr : &*order;
   }
 
-  void reject_block(AreaId area, OrderScope scope, std::uint32_t target, std::string_view problem) {
-    if (const OperatorOrder* block = find_block(area, scope, target)) {
+  const OperatorOrder* find_zone_block(const ZoneConfig& zone) {
+    return find_block(zone.area, OrderScope::zone, zone, {});
+  }
+
+  const OperatorOrder* find_breaker_block(AreaId area, const ZoneConfig& zone, TerminalId breaker) {
+    return find_block(area, OrderScope::breaker, zone, breaker);
+  }
+
+  void reject_block(const OperatorOrder* block, std::string_view problem) {
+    if (block != nullptr) {
+      const AreaId area = block->area;
       const OrderedJson description =
           describe_order(*get_area_sources(masters_, to_underlying(area))[0].catalog, *block);
       const auto get_text = [&](const char* key) { return description[key].get<std::string>(); };
@@ -186,8 +233,10 @@ class OrderContinuityCheck {
 
   const MasterClients& masters_;
   RolloutFiles files_;
-  std::set<ZoneId> planned_zones_;
-  std::set<TerminalId> planned_breakers_;
+  ZonesById planned_zones_ = index_master_zones(files_.planned);
+  /// The ids whose blocks bind the same plant under the plan.
+  std::set<ZoneId> kept_zones_;
+  std::set<TerminalId> kept_breakers_;
   /// The running areas that command each breaker.
   std::map<TerminalId, std::set<AreaId>> breaker_areas_;
   std::map<AreaId, std::optional<RolloutState>> states_;

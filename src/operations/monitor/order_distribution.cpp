@@ -5,6 +5,7 @@
 
 #include "common/core/errors.hpp"
 #include "operations/history/audit_trail.hpp"
+#include "operations/monitor/inherited_orders.hpp"
 #include "platform/runtime/clock.hpp"
 #include "protocol/orders/order_table.hpp"
 #include "protocol/orders/target_location.hpp"
@@ -17,10 +18,10 @@ constexpr std::string_view kUnansweredAdvice =
 
 /// Returns the areas in which a master that answers lists a block of the zone or breaker of `order`.
 std::set<AreaId> fetch_blocking_areas(const MasterClients& masters, const OperatorOrder& order) {
-  std::set<std::string> zone_names{std::to_string(order.target)};
+  std::set<std::string> names{std::to_string(order.target)};
   std::multimap<AreaId, std::future<OrderedJson>> statuses;
   for (const MasterClient& master : masters) {
-    zone_names.insert(describe_order(master.get_catalog(), order)["target"].get<std::string>());
+    names.insert(describe_order(master.get_catalog(), order)["target"].get<std::string>());
     statuses.emplace(master.get_catalog().get_area().id,
                      std::async(std::launch::async, &MasterClient::fetch_status, &master));
   }
@@ -29,8 +30,8 @@ std::set<AreaId> fetch_blocking_areas(const MasterClients& masters, const Operat
     for (const OrderedJson& block : status.get().value("active_orders", OrderedJson::array())) {
       const std::string name = block.at("target");
       if (block.at("scope") == get_name(order.scope) &&
-          (order.scope == OrderScope::zone ? zone_names.contains(name)
-                                           : name.ends_with(fmt::format("/{}", order.target)))) {
+          (names.contains(name) ||
+           (order.scope == OrderScope::breaker && name.ends_with(fmt::format("/{}", order.target))))) {
         areas.insert(area);
       }
     }
@@ -46,6 +47,7 @@ class OrderDistribution {
     order_.scope = target.scope;
     order_.target = target.id;
     order_.location = target.location;
+    order_.zone_generation = is_setting(order_.action) ? target.generation : 0;
   }
 
   OrderReport execute_orders() {
@@ -60,6 +62,10 @@ class OrderDistribution {
       if (conflict) {
         return {false, *conflict};
       }
+    }
+    // This comes first, because the answer to a reversal lists the orders that remain.
+    if (is_target_reversal && !find_running_predecessor(masters_, recipients_, order_)) {
+      lift_in_new_recipients();
     }
     // With one time of issue, all areas put two concurrent commands in the same sequence.
     order_.issued_at = read_system_time();
@@ -79,8 +85,7 @@ class OrderDistribution {
     if (order_.scope == OrderScope::breaker && order_.action != OrderAction::trip_test && report_.concerned_count > 0) {
       execute_in_remaining_areas();
       // In the middle of a rollout, no master may run a zone that moves.
-      report_.is_moved |= report_.is_confirmed && has_planned_zones() &&
-                          !own_all_tripping_zones(report_.storing_masters, TerminalId{order_.target});
+      report_.is_moved |= report_.is_confirmed && has_planned_zones() && !own_all_target_zones(report_.storing_masters);
     }
     if (is_target_reversal && report_.is_confirmed && report_.concerned_count == 0) {
       execute_in_new_owners();
@@ -88,10 +93,51 @@ class OrderDistribution {
     if (is_target_reversal && report_.is_confirmed && report_.concerned_count == 0 && blocking_areas.empty()) {
       add_failure(fmt::format("no running master that answers has the {}", get_name(order_.scope)));
     }
+    if (is_setting(order_.action) && order_.scope != OrderScope::area) {
+      check_related_targets();
+    }
     return report_;
   }
 
  private:
+  /// Completes a setting whose target's plant has other ids too.
+  void check_related_targets() {
+    if (const std::optional<std::string> cause = find_running_predecessor(masters_, recipients_, order_)) {
+      add_failure(*cause);
+    }
+    for (const AreaId area : report_.commanding_areas) {
+      if (target_.may_lack_opposite_zone && !list_all_areas().contains(area)) {
+        add_failure(fmt::format("area {} may have the other direction of this breaker's failure, {}",
+                                to_underlying(area), kUnansweredAdvice));
+      }
+    }
+    if (is_reversal(order_.action) && report_.is_confirmed) {
+      lift_in_new_recipients();
+    }
+  }
+
+  /// Lifts the inherited orders in the areas that have been queried since the last call.
+  void lift_in_new_recipients() {
+    const OrderRecipients recipients(recipients_.begin() + lifted_count_, recipients_.end());
+    lifted_count_ = std::ssize(recipients_);
+    const OrderReport lifted = lift_inherited_orders(masters_, recipients, order_, key_, timeout_);
+    report_.is_confirmed &= lifted.is_confirmed;
+    report_.text += lifted.text;
+  }
+
+  /// The client's files may have a former id of the breaker.
+  bool own_all_target_zones(const OrderRecipients& recipients) const {
+    std::set<std::uint32_t> breakers;
+    for (const OrderRecipient& recipient : recipients) {
+      if (recipient.running) {
+        breakers.merge(list_bound_targets(order_, recipient.running->config.master.zones));
+      }
+    }
+    return !breakers.empty() && std::ranges::all_of(breakers, [&](std::uint32_t breaker) {
+      return own_all_tripping_zones(recipients, TerminalId{breaker});
+    });
+  }
+
   /// Returns those of `areas` that had not been queried before.
   std::set<AreaId> add_recipients(std::set<AreaId> areas) {
     std::erase_if(areas, [&](AreaId area) { return !queried_areas_.insert(area).second; });
@@ -227,24 +273,51 @@ class OrderDistribution {
     return std::nullopt;
   }
 
-  /// A pending rename cannot be told from another circuit that has the same id in a diverged copy of the plan.
-  std::optional<std::string> find_name_conflict() const {
-    std::optional<std::string> conflict;
-    for (const OrderRecipient& recipient : recipients_) {
-      const ZoneConfig* zone = recipient.running && target_.named_zone != nullptr
-                                   ? recipient.running->catalog.find_zone(target_.named_zone->id)
-                                   : nullptr;
-      if (zone != nullptr && zone->name == target_.named_zone->name) {
-        return std::nullopt;
+  /// Returns the names that the zones or listed breakers of `running` have, each with whether that element continues
+  /// the one by whose name the target was selected.
+  std::set<std::pair<std::string, bool>> list_running_names(const RunningConfig& running) const {
+    std::set<std::pair<std::string, bool>> names;
+    for (const ZoneConfig& zone : running.config.master.zones) {
+      if (const ZoneConfig* named = target_.named_zone; target_.listed_name == nullptr) {
+        names.emplace(zone.name, continues_zone(zone, named->id, named->generation.value_or(0)));
+        continue;
       }
-      if (zone != nullptr) {
-        conflict = fmt::format(
-            R"(NOT sent: zone {} is "{}" in the given files, but "{}" in those that {} runs. Use the running files; )"
-            "or, if it has only been renamed, write id:{} for its name.\n",
-            to_underlying(zone->id), target_.named_zone->name, zone->name, recipient.master->get_name(), target_.id);
+      for (const auto& [terminal, name] : zone.terminal_names.value_or(std::vector<TerminalName>())) {
+        if (std::ranges::count(zone.breakers, terminal, &ZoneTerminal::terminal) > 0) {
+          names.emplace(name, continues_breaker(zone, terminal, target_.listed_name->terminal));
+        }
       }
     }
-    return conflict;
+    return names;
+  }
+
+  /// A pending rename cannot be told from another circuit that has the same id in a diverged copy of the plan. While
+  /// the masters' files differ, a name is valid if one has it for the target, and none has passed it to other plant.
+  std::optional<std::string> find_name_conflict() const {
+    if (target_.named_zone == nullptr && target_.listed_name == nullptr) {
+      return std::nullopt;
+    }
+    const bool is_listed = target_.listed_name != nullptr;
+    const std::string& name = is_listed ? target_.listed_name->name : target_.named_zone->name;
+    std::optional<std::string> conflict;
+    bool has_match = false;
+    for (const auto& [master, running, error] : recipients_) {
+      const auto names = running ? list_running_names(*running) : std::set<std::pair<std::string, bool>>();
+      const auto other_name = std::ranges::find(names, true, &std::pair<std::string, bool>::second);
+      if (names.contains({name, true})) {
+        has_match = true;
+      } else if (other_name != names.end()) {
+        conflict = fmt::format(
+            R"(NOT sent: {} {} is "{}" in the given files, but "{}" in those that {} runs. Use the running files; )"
+            "or, if it has only been renamed, write {}id:{} for its name.\n",
+            is_listed ? "breaker" : "zone", is_listed ? target_.id : to_underlying(target_.named_zone->id), name,
+            other_name->first, master->get_name(), is_listed ? "SUBSTATION/" : "", target_.id);
+        if (names.contains({name, false})) {
+          return conflict;
+        }
+      }
+    }
+    return has_match ? std::nullopt : conflict;
   }
 
   void execute_in_areas(const std::set<AreaId>& areas) {
@@ -267,7 +340,7 @@ class OrderDistribution {
 
   /// The client's files may lack an area that can trip the breaker, or be of another revision than the running ones.
   void execute_in_remaining_areas() {
-    const auto is_complete = [&] { return own_all_tripping_zones(recipients_, TerminalId{order_.target}); };
+    const auto is_complete = [&] { return own_all_target_zones(recipients_); };
     // Substations of release 0.5.0 do not report their areas.
     const bool are_areas_reported = !report_.commanding_areas.empty();
     std::set<AreaId> areas = report_.commanding_areas;
@@ -318,8 +391,7 @@ class OrderDistribution {
       }
     }
     execute_in_areas(tripping_areas);
-    if (order_.scope == OrderScope::zone ? !tripping_areas.empty()
-                                         : own_all_tripping_zones(recipients_, TerminalId{order_.target})) {
+    if (order_.scope == OrderScope::zone ? !tripping_areas.empty() : own_all_target_zones(recipients_)) {
       return;
     }
     for (const AreaId area : known_areas) {
@@ -342,6 +414,7 @@ class OrderDistribution {
   Duration timeout_;
   std::set<AreaId> queried_areas_;
   OrderRecipients recipients_;
+  std::ptrdiff_t lifted_count_ = 0;
   OrderReport report_{.is_confirmed = true};
 };
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "planning/planner/terminal_builder.hpp"
 #include "platform/config/toml_traits.hpp"
 
 namespace wabp {
@@ -55,6 +56,9 @@ void sort_zones(std::vector<ZoneConfig>& zones) {
     if (zone.dead_station) {
       std::ranges::sort(zone.dead_station->far_terminals, {}, &FarTerminal::terminal);
     }
+    if (zone.breaker_predecessors) {
+      std::ranges::stable_sort(*zone.breaker_predecessors, {}, &BreakerPredecessor::breaker);
+    }
     if (zone.terminal_names) {
       std::ranges::sort(*zone.terminal_names, {}, &TerminalName::terminal);
     }
@@ -78,6 +82,37 @@ std::span<const ZoneMove> get_zone_moves(const Plan& plan) {
   return plan.registry.zone_moves ? std::span(*plan.registry.zone_moves) : std::span<const ZoneMove>();
 }
 
+/// `zone` has permanent ids.
+void add_predecessors(const IdRegistry& registry, ZoneConfig& zone) {
+  if (const auto& lineages = registry.zone_lineages) {
+    if (const auto lineage = std::ranges::lower_bound(*lineages, zone.id, {}, &ZoneLineage::zone);
+        lineage != lineages->end() && lineage->zone == zone.id) {
+      zone.generation = lineage->generation > 0 ? std::optional(lineage->generation) : std::nullopt;
+      zone.predecessors = lineage->predecessors.empty() ? std::nullopt : std::optional(lineage->predecessors);
+    }
+  }
+  if (const auto& entries = registry.breaker_predecessors) {
+    for (const ZoneTerminal& breaker : zone.breakers) {
+      for (auto entry = std::ranges::lower_bound(*entries, breaker.terminal, {}, &BreakerPredecessor::breaker);
+           entry != entries->end() && entry->breaker == breaker.terminal; ++entry) {
+        get_or_create(zone.breaker_predecessors).push_back(*entry);
+      }
+    }
+  }
+}
+
+void erase_unused_predecessors(ZoneConfig& zone) {
+  if (!zone.breaker_predecessors) {
+    return;
+  }
+  std::erase_if(*zone.breaker_predecessors, [&](const BreakerPredecessor& entry) {
+    return std::ranges::count(zone.breakers, entry.breaker, &ZoneTerminal::terminal) == 0;
+  });
+  if (zone.breaker_predecessors->empty()) {
+    zone.breaker_predecessors.reset();
+  }
+}
+
 /// Replaces the ids of a node's `config`, and adds what the registry says about its zones.
 template <class Config>
 void apply_registry(const Plan& plan, Config& config) {
@@ -86,6 +121,7 @@ void apply_registry(const Plan& plan, Config& config) {
   }
   replace_ids(plan.permanent_ids, config);
   for (ZoneConfig& zone : config.zones) {
+    add_predecessors(plan.registry, zone);
     std::vector<FormerArea> former_areas;
     for (const ZoneMove& move : get_zone_moves(plan)) {
       if (std::ranges::count(move.zones, zone.id) > 0) {
@@ -129,6 +165,7 @@ SubstationConfig normalize_config(SubstationConfig config) {
                     [&](const ZoneTerminal& breaker) { return breaker.substation == zone.terminals[0].substation; });
       zone.busbar_breakers.reset();
       erase_unused_names(zone);
+      erase_unused_predecessors(zone);
     }
   }
   std::ranges::sort(std::span(config.areas).subspan(config.areas.empty() ? 0 : 1), {}, &AreaConfig::id);

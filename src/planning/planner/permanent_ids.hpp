@@ -8,7 +8,7 @@
 #include <string>
 #include <vector>
 
-#include "common/core/identifiers.hpp"
+#include "common/core/config.hpp"
 #include "planning/grid/grid_model.hpp"
 
 // Inside a Plan, an id is an index. Node files, logs and orders use permanent ids, which are assigned once and survive
@@ -107,6 +107,14 @@ struct RemovedZone {
 };
 BOOST_DESCRIBE_STRUCT(RemovedZone, (), (zone, area))
 
+/// See ZoneConfig::generation and ZoneConfig::predecessors.
+struct ZoneLineage {
+  ZoneId zone{};
+  std::uint32_t generation = 0;
+  std::vector<ZonePredecessor> predecessors;
+};
+BOOST_DESCRIBE_STRUCT(ZoneLineage, (), (zone, generation, predecessors))
+
 /// Every id that a plan has ever assigned. A removed element keeps its entry, so its id goes to no other element. Of
 /// two entries that match an element, the later one holds.
 struct IdRegistry {
@@ -128,10 +136,15 @@ struct IdRegistry {
   std::optional<std::vector<SwitchIdentity>> disconnectors;
   /// The old and the new name of each --rename of the latest revision that had any.
   std::optional<std::vector<std::array<std::string, 2>>> last_renames;
+  /// In ascending order of ZoneLineage::zone.
+  std::optional<std::vector<ZoneLineage>> zone_lineages;
+  /// In ascending order of BreakerPredecessor::breaker.
+  std::optional<std::vector<BreakerPredecessor>> breaker_predecessors;
 };
 BOOST_DESCRIBE_STRUCT(IdRegistry, (),
                       (plan_id, substations, areas, buses, branches, terminals, zone_moves, removed_zones,
-                       zones_with_gained_breakers, breakers, disconnectors, last_renames))
+                       zones_with_gained_breakers, breakers, disconnectors, last_renames, zone_lineages,
+                       breaker_predecessors))
 
 inline std::span<const RemovedZone> get_removed_zones(const IdRegistry& registry) {
   return registry.removed_zones ? std::span(*registry.removed_zones) : std::span<const RemovedZone>();

@@ -176,7 +176,7 @@ class TerminalBuilder {
                             .switch_index = index,
                             .node = breaker.buses[end_index],
                             .element = front.branch_end};
-      terminal.config.name = first_id ? breaker.name + " (reverse)" : breaker.name;
+      terminal.config.name = first_id ? breaker.name + kOppositeTerminalSuffix : breaker.name;
       terminal.config.opposite_of = first_id;
       terminal.config.has_source = sources_.has_source_behind({front.main_bus}, groups_, behind);
       first_id = add_terminal(std::move(terminal));

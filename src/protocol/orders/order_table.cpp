@@ -26,8 +26,8 @@ std::uint64_t get_setting_key(const OperatorOrder& order) {
          (order.scope == OrderScope::area ? 0 : order.target);
 }
 
-std::uint32_t get_setting_ownership_id(const OperatorOrder& order) {
-  return sets_ownership(order.action) ? order.ownership_id : 0;
+std::uint32_t get_setting_subkey(const OperatorOrder& order) {
+  return sets_ownership(order.action) ? order.ownership_id : order.zone_generation;
 }
 
 bool is_valid_setting(const OperatorOrder& order, AreaId area) {
@@ -41,14 +41,15 @@ bool is_valid_setting(const OperatorOrder& order, AreaId area) {
 
 }  // namespace
 
-bool covers_breaker(const OperatorOrder& order, ZoneId zone, TerminalId breaker) {
+bool covers_breaker(const OperatorOrder& order, const ZoneConfig& zone, TerminalId breaker) {
   return order.scope == OrderScope::area ||
-         order.target == (order.scope == OrderScope::zone ? to_underlying(zone) : to_underlying(breaker));
+         (order.scope == OrderScope::zone ? continues_zone(zone, ZoneId{order.target}, order.zone_generation)
+                                          : continues_breaker(zone, breaker, TerminalId{order.target}));
 }
 
 bool covers_zone(const OperatorOrder& order, const ZoneConfig& zone) {
   return std::ranges::any_of(
-      zone.breakers, [&](const ZoneTerminal& breaker) { return covers_breaker(order, zone.id, breaker.terminal); });
+      zone.breakers, [&](const ZoneTerminal& breaker) { return covers_breaker(order, zone, breaker.terminal); });
 }
 
 bool concerns_substation(const OperatorOrder& order, const std::vector<ZoneConfig>& zones,
@@ -56,14 +57,19 @@ bool concerns_substation(const OperatorOrder& order, const std::vector<ZoneConfi
   return std::ranges::any_of(zones, [&](const ZoneConfig& zone) {
     return zone.area == order.area && std::ranges::any_of(zone.breakers, [&](const ZoneTerminal& breaker) {
              return breaker.substation == substation.value_or(breaker.substation) &&
-                    covers_breaker(order, zone.id, breaker.terminal);
+                    covers_breaker(order, zone, breaker.terminal);
            });
   });
 }
 
+std::set<std::uint32_t> list_bound_targets(const OperatorOrder& order, const std::vector<ZoneConfig>& zones) {
+  std::set<std::uint32_t> targets;
+  for_each_bound_target(order, zones, [&](std::uint32_t target) { targets.insert(target); });
+  return targets;
+}
+
 bool have_same_setting(const OperatorOrder& first, const OperatorOrder& second) {
-  return get_setting_key(first) == get_setting_key(second) &&
-         get_setting_ownership_id(first) == get_setting_ownership_id(second);
+  return get_setting_key(first) == get_setting_key(second) && get_setting_subkey(first) == get_setting_subkey(second);
 }
 
 bool lifts_zone_shadow_mode(const OperatorOrder& area_order, const OperatorOrder& zone_order) {
@@ -87,7 +93,7 @@ OrderTable::OrderTable(const AreaConfig& area, const std::vector<ZoneConfig>& zo
   const std::size_t setting_count = kReservedExtraSettings + kReservedSettingsPerSubstation * area.substations.size();
   settings_.reserve(setting_count);
   change_order_.reserve(setting_count);
-  block_keys_.reserve(setting_count);
+  blocks_.reserve(setting_count);
   zone_inhibitions_.reserve(zones.size());
   for (const ZoneConfig& zone : zones_) {
     update_zone_inhibition(zone);
@@ -95,8 +101,9 @@ OrderTable::OrderTable(const AreaConfig& area, const std::vector<ZoneConfig>& zo
 }
 
 std::size_t OrderTable::find_setting_index(const OperatorOrder& order) const {
-  const auto has_setting = [key = get_setting_key(order), id = get_setting_ownership_id(order)](
-                               const Setting& setting) { return setting.key == key && setting.ownership_id == id; };
+  const auto has_setting = [key = get_setting_key(order), subkey = get_setting_subkey(order)](const Setting& setting) {
+    return setting.key == key && setting.subkey == subkey;
+  };
   return std::ranges::find_if(settings_, has_setting) - settings_.begin();
 }
 
@@ -129,26 +136,46 @@ bool OrderTable::ends_inhibition(const OperatorOrder& order) const {
   return sets_block(order) ? has_block(order.scope, order.target) : is_shadow_mode_ || !zone_inhibitions_.empty();
 }
 
+bool OrderTable::has_zone_shadow_mode(const ZoneConfig& zone) const {
+  const SignedOrder* area_shadow = find_setting_order({.action = OrderAction::shadow_on, .scope = OrderScope::area});
+  return std::ranges::any_of(settings_, [&](const Setting& setting) {
+    const OperatorOrder& order = setting.latest.signed_order.order;
+    return order.action == OrderAction::shadow_on && order.scope == OrderScope::zone && covers_zone(order, zone) &&
+           !targets_other_plant(order, zones_) &&
+           (area_shadow == nullptr || !lifts_zone_shadow_mode(area_shadow->order, order));
+  });
+}
+
+void OrderTable::update_blocks(std::uint32_t setting_index) {
+  std::erase_if(blocks_, [&](const Block& block) { return block.setting_index == setting_index; });
+  const OperatorOrder& order = settings_[setting_index].latest.signed_order.order;
+  if (order.action != OrderAction::block || targets_other_plant(order, zones_)) {
+    return;
+  }
+  const auto add_block = [&](std::uint32_t target) {
+    if (const Block block{get_setting_key({.scope = order.scope, .target = target}), setting_index};
+        std::ranges::count(blocks_, block) == 0) {
+      blocks_.push_back(block);
+    }
+  };
+  add_block(order.target);
+  for_each_bound_target(order, zones_, add_block);
+}
+
 void OrderTable::update_zone_inhibition(const ZoneConfig& zone) {
   if (zone.area != area_.id) {
     return;
   }
   zone_inhibitions_.erase(zone.id);
-  const auto find_order = [&](OrderAction action, OrderScope scope) {
-    return find_setting_order({.action = action,
-                               .scope = scope,
-                               .target = to_underlying(zone.id),
-                               .ownership_id = zone.ownership_id.value_or(0)});
-  };
-  const SignedOrder* ownership = find_order(OrderAction::adopt, OrderScope::zone);
-  const SignedOrder* shadow = find_order(OrderAction::shadow_on, OrderScope::zone);
-  const SignedOrder* area_shadow = find_order(OrderAction::shadow_on, OrderScope::area);
+  const SignedOrder* ownership = find_setting_order({.action = OrderAction::adopt,
+                                                     .scope = OrderScope::zone,
+                                                     .target = to_underlying(zone.id),
+                                                     .ownership_id = zone.ownership_id.value_or(0)});
   if (ownership != nullptr ? ownership->order.action == OrderAction::revoke : zone.ownership_id || zone.former_areas) {
     zone_inhibitions_[zone.id] = {&zone, Alarm::rollout_awaits_commit};
   } else if (ownership != nullptr && ownership->order.action == OrderAction::release) {
     zone_inhibitions_[zone.id] = {&zone, Alarm::rollout_awaits_files};
-  } else if (shadow != nullptr && is_inhibiting(shadow->order.action) && !targets_other_plant(shadow->order, zones_) &&
-             (area_shadow == nullptr || !lifts_zone_shadow_mode(area_shadow->order, shadow->order))) {
+  } else if (has_zone_shadow_mode(zone)) {
     zone_inhibitions_[zone.id] = {&zone, Alarm::shadow_mode};
   }
 }
@@ -157,7 +184,7 @@ void OrderTable::store_order(const SignedOrder& signed_order) {
   const OperatorOrder& order = signed_order.order;
   const auto index = static_cast<std::uint32_t>(find_setting_index(order));
   if (index == settings_.size()) {
-    settings_.push_back({get_setting_key(order), get_setting_ownership_id(order), /*is_durable=*/true});
+    settings_.push_back({get_setting_key(order), get_setting_subkey(order), /*is_durable=*/true});
   }
   Setting& setting = settings_[index];
   const std::uint64_t digest_change = get_order_id(setting.latest.signed_order) ^ get_order_id(signed_order);
@@ -171,16 +198,15 @@ void OrderTable::store_order(const SignedOrder& signed_order) {
   setting.latest = {++version_, signed_order};
   std::erase(change_order_, index);
   change_order_.push_back(index);
-  std::erase(block_keys_, setting.key);
-  if (order.action == OrderAction::block && !targets_other_plant(order, zones_)) {
-    block_keys_.push_back(setting.key);
-  }
   if (sets_block(order)) {
+    update_blocks(index);
     return;
   }
   if (order.scope == OrderScope::zone) {
-    if (const auto zone = std::ranges::find(zones_, ZoneId{order.target}, &ZoneConfig::id); zone != zones_.end()) {
-      update_zone_inhibition(*zone);
+    for (const ZoneConfig& zone : zones_) {
+      if (continues_zone(zone, ZoneId{order.target}, order.zone_generation)) {
+        update_zone_inhibition(zone);
+      }
     }
     return;
   }
@@ -268,8 +294,15 @@ bool OrderTable::is_blocked(ZoneId zone, TerminalId breaker) const {
          find_zone_inhibition(zone).value_or(Alarm::shadow_mode) != Alarm::shadow_mode;
 }
 
-bool OrderTable::has_block(OrderScope scope, std::uint32_t target) const {
-  return std::ranges::count(block_keys_, get_setting_key({.scope = scope, .target = target})) > 0;
+std::optional<Timestamp> OrderTable::find_block_time(OrderScope scope, std::uint32_t target) const {
+  const std::uint64_t key = get_setting_key({.scope = scope, .target = target});
+  std::optional<Timestamp> time;
+  for (const Block& block : blocks_) {
+    if (block.key == key) {
+      time = std::max(time, std::optional(settings_[block.setting_index].latest.signed_order.order.issued_at));
+    }
+  }
+  return time;
 }
 
 std::optional<Alarm> OrderTable::find_zone_inhibition(ZoneId zone) const {
@@ -316,7 +349,7 @@ void OrderTable::raise_alarms(AlarmSet& alarms) const {
   alarms.raise_if(Alarm::shadow_mode, is_shadow_mode_);
   const bool has_shadowed_zone = std::ranges::any_of(
       zone_inhibitions_, [](const auto& inhibition) { return inhibition.second.alarm == Alarm::shadow_mode; });
-  alarms.raise_if(Alarm::operator_block, !block_keys_.empty() || (has_shadowed_zone && !is_shadow_mode_));
+  alarms.raise_if(Alarm::operator_block, !blocks_.empty() || (has_shadowed_zone && !is_shadow_mode_));
 }
 
 void OrderTable::raise_rollout_alarms(AlarmSet& alarms) const {

@@ -3,13 +3,14 @@
 #include <boost/container/flat_map.hpp>
 #include <vector>
 
-#include "common/core/config.hpp"
+#include "common/core/succession.hpp"
 #include "protocol/replication/log_service.hpp"
 
 namespace wabp {
 
-/// Returns whether the scope of `order` includes `breaker` as a breaker of `zone`.
-bool covers_breaker(const OperatorOrder& order, ZoneId zone, TerminalId breaker);
+/// Returns whether the scope of `order` includes `breaker` as a breaker of `zone`. The scope of an order on a zone or
+/// breaker includes its successors.
+bool covers_breaker(const OperatorOrder& order, const ZoneConfig& zone, TerminalId breaker);
 
 /// Returns whether the scope of `order` includes a breaker of `zone`. Does not compare their areas.
 bool covers_zone(const OperatorOrder& order, const ZoneConfig& zone);
@@ -23,12 +24,31 @@ template <class Visitor>
 void for_each_concerned_breaker(const OperatorOrder& order, const std::vector<ZoneConfig>& zones, Visitor visit) {
   for (const ZoneConfig& zone : zones) {
     for (const ZoneTerminal& breaker : zone.breakers) {
-      if (covers_breaker(order, zone.id, breaker.terminal)) {
+      if (covers_breaker(order, zone, breaker.terminal)) {
         visit(breaker);
       }
     }
   }
 }
+
+/// Visits the id of each zone or breaker of `zones` that is the target of `order` or one of its successors: a breaker's
+/// once for each zone that has it.
+template <class Visitor>
+void for_each_bound_target(const OperatorOrder& order, const std::vector<ZoneConfig>& zones, Visitor visit) {
+  if (order.scope == OrderScope::breaker) {
+    for_each_concerned_breaker(order, zones,
+                               [&](const ZoneTerminal& breaker) { visit(to_underlying(breaker.terminal)); });
+    return;
+  }
+  for (const ZoneConfig& zone : zones) {
+    if (order.scope == OrderScope::zone && covers_zone(order, zone)) {
+      visit(to_underlying(zone.id));
+    }
+  }
+}
+
+/// Returns the ids that for_each_bound_target() visits.
+std::set<std::uint32_t> list_bound_targets(const OperatorOrder& order, const std::vector<ZoneConfig>& zones);
 
 /// Does not compare the orders' areas.
 bool have_same_setting(const OperatorOrder& first, const OperatorOrder& second);
@@ -82,8 +102,10 @@ class OrderTable {
   bool is_shadow_mode(ZoneId zone) const { return is_shadow_mode_ || find_zone_inhibition(zone) == Alarm::shadow_mode; }
   /// Also true if find_zone_inhibition() has another value than Alarm::shadow_mode.
   bool is_blocked(ZoneId zone, TerminalId breaker) const;
-  bool has_block(OrderScope scope, std::uint32_t target) const;
-  bool has_inhibition() const { return is_shadow_mode_ || !block_keys_.empty() || !zone_inhibitions_.empty(); }
+  bool has_block(OrderScope scope, std::uint32_t target) const { return find_block_time(scope, target).has_value(); }
+  /// Returns the time of the latest block in force of `target` or of one of its predecessors.
+  std::optional<Timestamp> find_block_time(OrderScope scope, std::uint32_t target) const;
+  bool has_inhibition() const { return is_shadow_mode_ || !blocks_.empty() || !zone_inhibitions_.empty(); }
   /// Returns Alarm::rollout_awaits_files if the ownership id of `zone` is released, Alarm::rollout_awaits_commit if it
   /// needs an `adopt` and has none, Alarm::shadow_mode if the zone has a shadow mode of its own, or nullopt.
   std::optional<Alarm> find_zone_inhibition(ZoneId zone) const;
@@ -126,10 +148,19 @@ class OrderTable {
  private:
   struct Setting {
     std::uint64_t key = 0;
-    /// Each ownership id of a zone is a setting of its own.
-    std::uint32_t ownership_id = 0;
+    /// Each ownership id of a zone is a setting of its own, and so is the block or shadow mode of each generation.
+    std::uint32_t subkey = 0;
     bool is_durable = false;
     VersionedOrder latest;
+  };
+
+  struct Block {
+    /// The Setting::key of the blocked area, zone or breaker.
+    std::uint64_t key = 0;
+    /// The setting with the order, which may be that of a predecessor.
+    std::uint32_t setting_index = 0;
+
+    bool operator==(const Block&) const = default;
   };
 
   struct ZoneInhibition {
@@ -141,6 +172,8 @@ class OrderTable {
   std::size_t find_setting_index(const OperatorOrder& order) const;
   /// Returns the first element of `change_order_` that was added after `version`.
   std::vector<std::uint32_t>::const_iterator find_next_change(std::uint32_t version) const;
+  bool has_zone_shadow_mode(const ZoneConfig& zone) const;
+  void update_blocks(std::uint32_t setting_index);
   void update_zone_inhibition(const ZoneConfig& zone);
   void store_order(const SignedOrder& signed_order);
 
@@ -150,9 +183,9 @@ class OrderTable {
   std::vector<Setting> settings_;
   /// Indexes into `settings_`, in order of version.
   std::vector<std::uint32_t> change_order_;
-  /// The keys of the blocks in force, so that a command does not search the lifted ones. A block for which
+  /// The blocks in force, so that a command does not search the lifted ones. A block for which
   /// targets_other_plant() holds is kept and passed on like any other, but is not in force.
-  std::vector<std::uint64_t> block_keys_;
+  std::vector<Block> blocks_;
   /// The values of find_zone_inhibition().
   boost::container::flat_map<ZoneId, ZoneInhibition> zone_inhibitions_;
   bool is_shadow_mode_;

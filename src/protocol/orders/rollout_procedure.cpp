@@ -33,12 +33,18 @@ const MasterConfig* RolloutProcedure::find_area(Side side, AreaId area) const {
   return match == masters.end() ? nullptr : &*match;
 }
 
+std::vector<const ZoneConfig*> RolloutProcedure::list_configs(const MovedZone& zone, Side side) {
+  return side == Side::planned ? std::vector{&zone.planned} : zone.list_running_zones();
+}
+
 RolloutProcedure::AreaZones RolloutProcedure::group_zones(Side side) const {
   AreaZones areas;
+  std::set<ZoneId> ids;
   for (const MovedZone& zone : zones_) {
-    if (side == Side::planned || zone.running) {
-      const ZoneConfig& config = side == Side::planned ? zone.planned : *zone.running;
-      areas[config.area].push_back(&config);
+    for (const ZoneConfig* config : list_configs(zone, side)) {
+      if (ids.insert(config->id).second) {
+        areas[config->area].push_back(config);
+      }
     }
   }
   return areas;
@@ -51,8 +57,13 @@ std::map<AreaId, ZoneId> RolloutProcedure::list_source_areas() const {
     for (const ZoneTerminal& breaker : zone.planned.breakers) {
       breakers[breaker.terminal] = zone.planned.id;
     }
-    if (find_area(Side::running, zone.get_former_area()) != nullptr) {
-      areas[zone.get_former_area()] = zone.planned.id;
+    for (const BreakerPredecessor& breaker : zone.planned.get_breaker_predecessors()) {
+      breakers[breaker.predecessor] = zone.planned.id;
+    }
+    for (const AreaId area : zone.list_former_areas()) {
+      if (find_area(Side::running, area) != nullptr) {
+        areas[area] = zone.planned.id;
+      }
     }
   }
   for (const MasterConfig& master : files_.running) {
@@ -154,26 +165,49 @@ void RolloutProcedure::merge_initial_shadow_modes() {
   }
 }
 
+bool RolloutProcedure::is_inherited(const OperatorOrder& saved, const OperatorOrder& setting, const ZoneConfig& config,
+                                    Side side) const {
+  if (covers_breaker(saved, config, TerminalId{setting.target})) {
+    return true;
+  }
+  return side == Side::running && std::ranges::any_of(zones_, [&](const MovedZone& zone) {
+           const bool is_planned_target =
+               saved.scope == OrderScope::breaker || (ZoneId{saved.target} == zone.planned.id &&
+                                                      saved.zone_generation == zone.planned.generation.value_or(0));
+           return is_planned_target && covers_breaker(setting, zone.planned, TerminalId{saved.target});
+         });
+}
+
 std::optional<OperatorOrder> RolloutProcedure::find_inhibition(const OperatorOrder& setting, const MovedZone& zone,
-                                                               Side side) const {
-  if (const OperatorOrder* saved = state_.find_order(setting); saved != nullptr && is_inhibiting(saved->action)) {
-    const OperatorOrder* area_order = state_.find_order({.area = saved->area, .action = saved->action});
-    if (area_order == nullptr || !lifts_zone_shadow_mode(*area_order, *saved)) {
-      return *saved;
+                                                               const ZoneConfig& config, Side side) const {
+  const auto is_in_force = [&](const OperatorOrder& saved) {
+    const OperatorOrder* area_order = state_.find_order({.area = saved.area, .action = saved.action});
+    return is_inhibiting(saved.action) && (area_order == nullptr || !lifts_zone_shadow_mode(*area_order, saved));
+  };
+  const OperatorOrder* own_order = state_.find_order(setting);
+  if (own_order != nullptr && is_in_force(*own_order)) {
+    return *own_order;
+  }
+  for (const OperatorOrder& saved : state_.orders) {
+    if (saved.action == setting.action && saved.scope == setting.scope && is_in_force(saved) &&
+        (own_order == nullptr || own_order->issued_at <= saved.issued_at) &&
+        is_inherited(saved, setting, config, side)) {
+      return saved;
     }
   }
-  // The zone takes along the order on the area that it leaves. The planned area's older orders never covered it.
-  const AreaId left_area = side == Side::planned ? zone.get_former_area() : zone.planned.area;
-  const OperatorOrder* area_order = state_.find_order({.area = left_area, .action = setting.action});
-  if (setting.scope == OrderScope::zone && zone.get_former_area() != zone.planned.area && area_order != nullptr &&
-      is_inhibiting(area_order->action) && (side == Side::planned || area_order->issued_at >= state_.began_at)) {
-    return narrow_area_order(*area_order, zone.planned.id);
+  // The zone takes along the orders on the areas that it leaves. The planned area's older orders never covered it.
+  for (const AreaId left_area : side == Side::planned ? zone.list_former_areas() : std::set{zone.planned.area}) {
+    const OperatorOrder* area_order = state_.find_order({.area = left_area, .action = setting.action});
+    if (setting.scope == OrderScope::zone && left_area != config.area && area_order != nullptr &&
+        is_inhibiting(area_order->action) && (side == Side::planned || area_order->issued_at >= state_.began_at)) {
+      return narrow_area_order(*area_order, config.id);
+    }
   }
   return std::nullopt;
 }
 
-void RolloutProcedure::add_setting_orders(const MovedZone& zone, Side side, OrderBatch& batch) const {
-  const ZoneConfig& config = side == Side::planned ? zone.planned : *zone.running;
+void RolloutProcedure::add_setting_orders(const MovedZone& zone, const ZoneConfig& config, Side side,
+                                          OrderBatch& batch) const {
   const std::vector<ZoneConfig>& area_zones = find_area(side, config.area)->zones;
   std::vector<OperatorOrder> settings{{{}, OrderAction::block, OrderScope::zone, to_underlying(config.id)},
                                       {{}, OrderAction::shadow_on, OrderScope::zone, to_underlying(config.id)}};
@@ -181,12 +215,13 @@ void RolloutProcedure::add_setting_orders(const MovedZone& zone, Side side, Orde
     settings.push_back({{}, OrderAction::block, OrderScope::breaker, to_underlying(breaker.terminal)});
   }
   for (OperatorOrder& setting : settings) {
+    setting.zone_generation = setting.scope == OrderScope::zone ? config.generation.value_or(0) : 0;
     const auto is_same_setting = [&](const OperatorOrder& order) { return have_same_setting(order, setting); };
     const auto is_in_force = [&](const auto& master) {
       const auto order = std::ranges::find_if(master.second.settings, is_same_setting);
       return order != master.second.settings.end() && is_inhibiting(order->action);
     };
-    const std::optional<OperatorOrder> inhibition = find_inhibition(setting, zone, side);
+    const std::optional<OperatorOrder> inhibition = find_inhibition(setting, zone, config, side);
     if (std::ranges::any_of(batch.orders, is_same_setting) ||
         (inhibition ? inhibition->location && targets_other_plant(*inhibition, area_zones)
                     : std::ranges::none_of(batch.masters, is_in_force))) {
@@ -211,9 +246,10 @@ void RolloutProcedure::arm_zones(Side side, RolloutPhase phase) {
     for (OrderBatch& batch : batches) {
       batch.orders.clear();
       for (const MovedZone& zone : zones_) {
-        if (side == Side::planned ? zone.planned.area == batch.area
-                                  : zone.running && zone.running->area == batch.area) {
-          add_setting_orders(zone, side, batch);
+        for (const ZoneConfig* config : list_configs(zone, side)) {
+          if (config->area == batch.area) {
+            add_setting_orders(zone, *config, side, batch);
+          }
         }
       }
     }

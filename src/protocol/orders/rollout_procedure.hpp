@@ -37,6 +37,7 @@ class RolloutProcedure {
   using MasterStates = std::vector<std::pair<NodeId, OrderState>>;
 
   const MasterConfig* find_area(Side side, AreaId area) const;
+  static std::vector<const ZoneConfig*> list_configs(const MovedZone& zone, Side side);
   AreaZones group_zones(Side side) const;
   /// Returns the areas of the running files that may hold an order on a moved zone, each with one such zone.
   std::map<AreaId, ZoneId> list_source_areas() const;
@@ -51,9 +52,14 @@ class RolloutProcedure {
   void merge_settings(AreaId area, const OrderState& master, std::optional<Side> owner_side);
   void merge_answering_areas(std::optional<Side> owner_side);
   void merge_initial_shadow_modes();
-  /// Returns the order that inhibits `setting`, whose target belongs to `zone`, on `side`.
-  std::optional<OperatorOrder> find_inhibition(const OperatorOrder& setting, const MovedZone& zone, Side side) const;
-  void add_setting_orders(const MovedZone& zone, Side side, OrderBatch& batch) const;
+  /// Returns whether the `saved` order on another setting binds the target of `setting`, which belongs to `config`: as
+  /// one on a predecessor or, on the running side, on a successor.
+  bool is_inherited(const OperatorOrder& saved, const OperatorOrder& setting, const ZoneConfig& config,
+                    Side side) const;
+  /// Returns the order that inhibits `setting`, whose target belongs to `config`, which is one of `zone` on `side`.
+  std::optional<OperatorOrder> find_inhibition(const OperatorOrder& setting, const MovedZone& zone,
+                                               const ZoneConfig& config, Side side) const;
+  void add_setting_orders(const MovedZone& zone, const ZoneConfig& config, Side side, OrderBatch& batch) const;
   /// Confirms the saved blocks on `side` unless `phase` has begun, and then the adoption.
   void arm_zones(Side side, RolloutPhase phase);
 

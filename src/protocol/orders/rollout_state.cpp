@@ -1,7 +1,6 @@
 #include "protocol/orders/rollout_state.hpp"
 
 #include <fmt/core.h>
-#include <map>
 
 #include "protocol/orders/order_table.hpp"
 
@@ -27,19 +26,39 @@ AreaId MovedZone::get_former_area() const {
   return planned.former_areas && !planned.former_areas->empty() ? planned.former_areas->back().area : planned.area;
 }
 
-std::vector<MovedZone> RolloutFiles::list_moved_zones() const {
-  std::map<ZoneId, const ZoneConfig*> running_zones;
-  for (const MasterConfig& master : running) {
-    for (const ZoneConfig& zone : master.zones) {
-      running_zones[zone.id] = &zone;
-    }
+std::set<AreaId> MovedZone::list_former_areas() const {
+  std::set<AreaId> areas = predecessor_areas;
+  areas.insert(get_former_area());
+  return areas;
+}
+
+std::vector<const ZoneConfig*> MovedZone::list_running_zones() const {
+  std::vector<const ZoneConfig*> zones;
+  if (running) {
+    zones.push_back(&*running);
   }
+  std::ranges::transform(removed_predecessors, std::back_inserter(zones), [](const ZoneConfig& zone) { return &zone; });
+  return zones;
+}
+
+std::vector<MovedZone> RolloutFiles::list_moved_zones() const {
+  const ZonesById running_zones = index_master_zones(running);
+  const ZonesById planned_zones = index_master_zones(planned);
   std::vector<MovedZone> zones;
   for (const MasterConfig& master : planned) {
     for (const ZoneConfig& zone : master.zones) {
-      const ZoneConfig* previous = running_zones[zone.id];
-      if (zone.ownership_id && (previous == nullptr || previous->ownership_id != zone.ownership_id)) {
-        zones.push_back({zone, previous != nullptr ? std::optional(*previous) : std::nullopt});
+      const auto previous = running_zones.find(zone.id);
+      const bool is_running = previous != running_zones.end();
+      if (!zone.ownership_id || (is_running && previous->second.ownership_id == zone.ownership_id)) {
+        continue;
+      }
+      MovedZone& moved =
+          zones.emplace_back(MovedZone{zone, is_running ? std::optional(previous->second) : std::nullopt});
+      moved.predecessor_areas = list_predecessor_areas(zone, running_zones, planned_zones);
+      for (const ZoneConfig* predecessor : list_foreign_predecessors(zone, running_zones)) {
+        if (!planned_zones.contains(predecessor->id)) {
+          moved.removed_predecessors.push_back(*predecessor);
+        }
       }
     }
   }
@@ -76,9 +95,11 @@ bool RolloutState::add_operator_order(OperatorOrder order, const std::vector<Mov
 bool concerns_moved_zone(const OperatorOrder& order, const std::vector<MovedZone>& zones) {
   return std::ranges::any_of(zones, [&](const MovedZone& zone) {
     if (order.scope == OrderScope::area) {
-      return order.area == zone.planned.area || order.area == zone.get_former_area();
+      return order.area == zone.planned.area || zone.list_former_areas().contains(order.area);
     }
-    return covers_zone(order, zone.planned) || (zone.running && covers_zone(order, *zone.running));
+    return covers_zone(order, zone.planned) ||
+           std::ranges::any_of(zone.list_running_zones(),
+                               [&](const ZoneConfig* running) { return covers_zone(order, *running); });
   });
 }
 

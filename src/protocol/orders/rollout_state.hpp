@@ -1,6 +1,6 @@
 #pragma once
 
-#include "common/core/config.hpp"
+#include "common/core/succession.hpp"
 
 namespace wabp {
 
@@ -9,8 +9,16 @@ struct MovedZone {
   ZoneConfig planned;
   /// Absent if the running files lack the zone.
   std::optional<ZoneConfig> running;
+  /// Its running predecessors in other areas that the planned files lack.
+  std::vector<ZoneConfig> removed_predecessors;
+  /// See list_predecessor_areas().
+  std::set<AreaId> predecessor_areas;
 
   AreaId get_former_area() const;
+  /// Returns get_former_area() and `predecessor_areas`.
+  std::set<AreaId> list_former_areas() const;
+  /// Returns `running` and `removed_predecessors`, which the rollout releases.
+  std::vector<const ZoneConfig*> list_running_zones() const;
 };
 
 /// One master's configuration for each area, before and after a revision.

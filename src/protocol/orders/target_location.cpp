@@ -57,6 +57,11 @@ std::optional<TargetLocation> find_target_location(const OperatorOrder& order, c
   return location;
 }
 
+std::uint32_t get_target_generation(const OperatorOrder& order, const std::vector<ZoneConfig>& zones) {
+  const auto zone = std::ranges::find(zones, ZoneId{order.target}, &ZoneConfig::id);
+  return order.scope == OrderScope::zone && zone != zones.end() ? zone->generation.value_or(0) : 0;
+}
+
 bool targets_other_plant(const OperatorOrder& order, const std::vector<ZoneConfig>& zones) {
   const std::optional<TargetLocation> actual = find_target_location(order, zones);
   if (!actual || sets_ownership(order.action)) {

@@ -186,6 +186,22 @@ class OrderCheck {
         .contains(signal.sent_at);
   }
 
+  /// Returns whether `inhibition` is on the area of `breaker`, which bounds no tie line of the other area's `zone`.
+  bool withholds_breaker(const Inhibition& inhibition, const ZoneConfig& zone, TerminalId breaker) const {
+    const OperatorOrder& order = inhibition.record->order;
+    const auto is_in_area = [&](TerminalId terminal, AreaId area) {
+      return std::ranges::count(analysis_.get_area(area).substations, analysis_.get_substation(terminal)) > 0;
+    };
+    const auto is_tie_line = [&](const ZoneConfig& branch) {
+      return is_branch_kind(branch.kind) && std::ranges::count(branch.breakers, breaker, &ZoneTerminal::terminal) > 0 &&
+             (branch.area != order.area || std::ranges::any_of(branch.breakers, [&](const ZoneTerminal& end) {
+                return is_in_area(end.terminal, zone.area);
+              }));
+    };
+    return order.scope == OrderScope::area && order.area != zone.area && is_in_area(breaker, order.area) &&
+           std::ranges::none_of(analysis_.description.topology.zones, is_tie_line);
+  }
+
   const Inhibition* find_violated_inhibition(const CommandTraffic& command, const TripSignal& signal) const {
     // A master answers once its commands have expired, which the substation judges by its own clock.
     const TimeSpan span{command.evidence_tick, signal.sent_at};
@@ -197,7 +213,9 @@ class OrderCheck {
                                  (analysis_.description.is_virtual_time ? 0ms : analysis_.get_delivery_tolerance());
     const auto match = std::ranges::find_if(inhibitions_, [&](const Inhibition& inhibition) {
       const OrderRecord& record = *inhibition.record;
-      return inhibition.includes_breaker(analysis_.get_zone(command.window.zone), signal.breaker) &&
+      const ZoneConfig& zone = analysis_.get_zone(command.window.zone);
+      return (inhibition.includes_breaker(zone, signal.breaker) ||
+              withholds_breaker(inhibition, zone, signal.breaker)) &&
              inhibition.is_unreversed(signal.sent_at) &&
              (record.confirmed_at.value_or(kNever) < signal.sent_at || is_bound(command.master, record, checked_at));
     });
@@ -220,16 +238,20 @@ class OrderCheck {
     const bool is_shadow_stage = follows_shadow_trip(inhibition, zone);
     const Timestamp earliest_send =
         command.true_time - area.timing.window_length - (is_shadow_stage ? kMaxFailureTimerAge : 0ms);
+    // The master of another area knows nothing of such an order, and the substation answers as for a block.
+    const bool is_withheld = std::ranges::any_of(zone.breakers, [&](const ZoneTerminal& breaker) {
+      return breaker.substation == command.result.substation && withholds_breaker(inhibition, zone, breaker.terminal);
+    });
     const auto is_included = [&](const ZoneTerminal& breaker) {
-      return is_shadow_stage ||
+      return is_shadow_stage || is_withheld ||
              (breaker.substation == command.result.substation && inhibition.includes_breaker(zone, breaker.terminal));
     };
     const auto has_taken_effect = [&](const OrderRecord* reversal) {
       const NodeId master = get_epoch_master(area, command.result.epoch);
       return reversal->confirmed_at.value_or(kNever) < earliest_send &&
-             (is_shadow_stage || is_bound(master, *reversal, earliest_send));
+             (is_shadow_stage || is_withheld || is_bound(master, *reversal, earliest_send));
     };
-    return (order.action == OrderAction::shadow_on) == (command.result.verdict == Verdict::shadow) &&
+    return (order.action == OrderAction::shadow_on && !is_withheld) == (command.result.verdict == Verdict::shadow) &&
            order.issued_at <= command.true_time + analysis_.get_ordering_tolerance(zone.id) &&
            std::ranges::any_of(zone.breakers, is_included) &&
            std::ranges::none_of(inhibition.reversals, has_taken_effect);

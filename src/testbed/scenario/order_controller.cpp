@@ -8,8 +8,21 @@ namespace {
 
 const NodeSelector kBothMasters{.kind = NodeSelector::Kind::masters};
 
-OperatorOrder make_zone_order(const ZoneConfig& zone) {
-  return {.area = zone.area, .scope = OrderScope::zone, .target = to_underlying(zone.id)};
+/// Returns one order for `zone`, and one for the other direction if it is the failure of a breaker that has two.
+std::vector<OperatorOrder> make_zone_orders(const Plan& plan, const ZoneConfig& zone) {
+  const auto make_order = [](const ZoneConfig& target) {
+    return OperatorOrder{.area = target.area, .scope = OrderScope::zone, .target = to_underlying(target.id)};
+  };
+  std::vector orders{make_order(zone)};
+  if (zone.kind == ZoneKind::breaker_failure) {
+    const TerminalConfig& own = get_terminal(plan, zone.terminals.front().terminal).config;
+    for (const PlanTerminal& other : plan.terminals) {
+      if (other.config.id != own.id && other.config.get_breaker() == own.get_breaker()) {
+        orders.push_back(make_order(get_breaker_failure_zone(plan, other.config.id)));
+      }
+    }
+  }
+  return orders;
 }
 
 /// Returns one order for each area that can trip `breaker`.
@@ -66,12 +79,11 @@ std::vector<OperatorOrder> OrderController::resolve_target(const OrderEvent& eve
     return {{.area = area}};
   }
   if (const ZoneConfig* zone = find_named_zone(plan_, event)) {
-    return {make_zone_order(*zone)};
+    return make_zone_orders(plan_, *zone);
   }
   const TerminalId terminal = resolve_terminal(event, area, at);
-  return event.scope == BlockScope::breaker
-             ? make_breaker_orders(plan_, terminal)
-             : std::vector{make_zone_order(find_terminal_zone(plan_, terminal, event.scope))};
+  return event.scope == BlockScope::breaker ? make_breaker_orders(plan_, terminal)
+                                            : make_zone_orders(plan_, find_terminal_zone(plan_, terminal, event.scope));
 }
 
 std::vector<OperatorOrder> OrderController::start_action(std::size_t event_index, const OrderEvent& event, AreaId area,

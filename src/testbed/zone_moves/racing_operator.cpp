@@ -109,8 +109,9 @@ void RacingOperator::finish_order(bool is_confirmed) {
 }
 
 bool RacingOperator::forbids_trip(ZoneId zone, TerminalId breaker, Timestamp time) const {
-  return time >= confirmed_at_ && (inhibition_.scope == OrderScope::area ? confirmed_zones_.contains(zone)
-                                                                         : covers_breaker(inhibition_, zone, breaker));
+  return time >= confirmed_at_ &&
+         (inhibition_.scope == OrderScope::area ? confirmed_zones_.contains(zone)
+                                                : covers_breaker(inhibition_, {.id = zone}, breaker));
 }
 
 }  // namespace wabp

@@ -84,3 +84,10 @@ foreach(rule OWNERSHIP_ID MERGE_BEFORE_COUNT MOVED_ANSWER COMPLETENESS RELEASE_A
 endforeach()
 add_negative_control(rollout SKIP_DISK_QUORUM has_blocked_trip)
 add_negative_control(rollout REACH_MOVED_BLOCK is_reached)
+
+add_test(NAME spec.succession COMMAND ${spec_directory}/check.sh ${spec_directory}/succession.pml)
+foreach(rule INHERITANCE GENERATION COPY COPY_CONFIRMATION OWN_AREA_ORDERS OWN_AREA_RECOVERY)
+  add_negative_control(succession SKIP_${rule} has_blocked_trip)
+endforeach()
+add_negative_control(succession SKIP_LIFTING is_left_blocked)
+add_negative_control(succession REACH_SINGLE_BLOCK is_reached)

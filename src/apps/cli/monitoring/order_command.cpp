@@ -61,6 +61,7 @@ OrderReport send_order(const OrderOptions& options, const OperatorKey& key, Oper
   order.target = target.id;
   order.operator_name.assign(key.name.begin(), key.name.end());
   order.location = target.location;
+  order.zone_generation = target.generation;
   fmt::print("{}", report.text);
   return report;
 }
@@ -95,6 +96,21 @@ ExitStatus send_orders(const OrderOptions& options) {
         "`wabp rollout begin` has succeeded, or again after the rollout.\n");
   }
   return report.is_confirmed && !report.is_moved ? ExitStatus::success : ExitStatus::violation;
+}
+
+/// A setting on a breaker's failure covers both directions of that stage, each of which is a zone.
+ExitStatus run_order_command(OrderOptions options) {
+  const ExitStatus status = send_orders(options);
+  if (options.selection.zone.empty() || !is_setting(options.action)) {
+    return status;
+  }
+  options.selection.allows_removed_target = is_reversal(options.action);
+  if (!resolve_targets(find_order_masters(options), options.selection).opposite_zone) {
+    return status;
+  }
+  fmt::print("The other direction of this breaker's failure:\n");
+  options.selection.selects_opposite_zone = true;
+  return send_orders(options) == ExitStatus::success ? status : ExitStatus::violation;
 }
 
 void add_target_options(CLI::App& parser, OrderOptions& options) {
@@ -136,7 +152,7 @@ CommandHandler configure_order(CLI::App& parser) {
       ->capture_default_str();
   add_target_options(parser, *options);
   parser.footer("The exit status is 1 unless the order's effect was confirmed.");
-  return [options] { return send_orders(*options); };
+  return [options] { return run_order_command(*options); };
 }
 
 const CommandRegistration handover("handover", "Pass an area's authority to its other master",

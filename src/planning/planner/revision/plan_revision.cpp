@@ -7,6 +7,7 @@
 #include "planning/planner/dead_station_zones.hpp"
 #include "planning/planner/revision/derived_data.hpp"
 #include "planning/planner/revision/layout_repair.hpp"
+#include "planning/planner/revision/lineage.hpp"
 #include "planning/planner/revision/numbered_names.hpp"
 #include "planning/planner/revision/override_inheritance.hpp"
 #include "planning/planner/revision/rename_check.hpp"
@@ -228,6 +229,7 @@ Plan revise_plan(const Plan& previous, GridInput input, const PlannerOptions& op
       plan.registry.last_renames->push_back({old_name, new_name});
     }
   }
+  record_predecessors(previous, plan);
   return plan;
 }
 

@@ -3,22 +3,11 @@
 #include <map>
 #include <set>
 
+#include "common/core/succession.hpp"
 #include "planning/planner/deployment.hpp"
 
 namespace wabp {
 namespace {
-
-using ZonesById = std::map<ZoneId, ZoneConfig>;
-
-ZonesById index_master_zones(const std::vector<MasterConfig>& masters) {
-  ZonesById zones;
-  for (const MasterConfig& master : masters) {
-    for (const ZoneConfig& zone : master.zones) {
-      zones[zone.id] = zone;
-    }
-  }
-  return zones;
-}
 
 std::optional<std::uint32_t> find_ownership_id(const ZonesById& zones, ZoneId zone) {
   return zones.contains(zone) ? zones.at(zone).ownership_id : std::nullopt;
@@ -73,6 +62,7 @@ class OwnershipAssignment {
         add_move(zone);
       }
     }
+    add_successor_moves();
     add_dependent_moves();
     const std::uint32_t revision = moves_.empty() ? 1 : moves_.back().revision + 1;
     for (auto& [areas, zones] : new_moves_) {
@@ -97,6 +87,22 @@ class OwnershipAssignment {
     }
   }
 
+  /// Only a rollout takes orders to another area. It releases the predecessors there, so that they take no later one.
+  void add_successor_moves() {
+    for (const auto& [id, zone] : planned_) {
+      if (!list_predecessor_areas(zone, running_, planned_).empty()) {
+        add_move(zone);
+      }
+      for (const ZoneConfig* predecessor : list_foreign_predecessors(zone, running_)) {
+        if (planned_.contains(predecessor->id)) {
+          add_move(planned_.at(predecessor->id));
+        } else {
+          last_owners_[predecessor->id] = zone.area;
+        }
+      }
+    }
+  }
+
   /// Returns the zones with a breaker whose earlier blocks their area did not get.
   std::vector<ZoneId> list_zones_with_gained_breakers() const {
     std::map<TerminalId, std::set<AreaId>> breaker_areas;
@@ -109,10 +115,12 @@ class OwnershipAssignment {
     }
     std::vector<ZoneId> zones;
     for (const auto& [id, zone] : planned_) {
-      const auto is_gained = [&, area = zone.area](const ZoneTerminal& breaker) {
-        return breaker_areas.contains(breaker.terminal) && !breaker_areas.at(breaker.terminal).contains(area);
+      const auto is_gained = [&, area = zone.area](TerminalId breaker) {
+        return breaker_areas.contains(breaker) && !breaker_areas.at(breaker).contains(area);
       };
-      if (!pending_zones_.contains(id) && std::ranges::any_of(zone.breakers, is_gained)) {
+      if (!pending_zones_.contains(id) &&
+          (std::ranges::any_of(zone.breakers, is_gained, &ZoneTerminal::terminal) ||
+           std::ranges::any_of(zone.get_breaker_predecessors(), is_gained, &BreakerPredecessor::predecessor))) {
         zones.push_back(id);
       }
     }

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "common/core/config.hpp"
+
+// How the zones and breakers of one revision of a plan continue those of earlier ones.
+
+namespace wabp {
+
+using ZonesById = std::map<ZoneId, ZoneConfig>;
+
+ZonesById index_master_zones(const std::vector<MasterConfig>& masters);
+
+/// Returns whether `zone` has the id `id`, or has plant that zone `id` had in its `generation`. Does not allocate.
+bool continues_zone(const ZoneConfig& zone, ZoneId id, std::uint32_t generation);
+
+/// Returns whether `breaker`, which is one of `zone`, has or had the id `id`. Does not allocate.
+bool continues_breaker(const ZoneConfig& zone, TerminalId breaker, TerminalId id);
+
+/// Returns the `running` zones, other than `zone` itself, that `zone` continues in another area.
+std::vector<const ZoneConfig*> list_foreign_predecessors(const ZoneConfig& zone, const ZonesById& running);
+
+/// Returns the other areas whose block or shadow mode covers plant of the `planned` zone `zone` under the `running`
+/// files, without that of its own id: those of its predecessors and, for an added zone, those that the buses and
+/// branches with its breakers leave.
+std::set<AreaId> list_predecessor_areas(const ZoneConfig& zone, const ZonesById& running, const ZonesById& planned);
+
+}  // namespace wabp

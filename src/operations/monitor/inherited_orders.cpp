@@ -1,0 +1,221 @@
+#include "operations/monitor/inherited_orders.hpp"
+
+#include <fmt/format.h>
+
+#include "operations/history/audit_trail.hpp"
+#include "protocol/orders/order_table.hpp"
+#include "protocol/orders/rollout_state.hpp"
+#include "protocol/orders/target_location.hpp"
+
+namespace wabp {
+namespace {
+
+std::string format_order_target(const AreaCatalog& catalog, const OperatorOrder& order) {
+  return describe_order(catalog, order)["target"].dump();
+}
+
+/// Returns an order like `order` on each predecessor that `zone` lists for its target.
+std::vector<OperatorOrder> list_predecessor_orders(const ZoneConfig& zone, const OperatorOrder& order) {
+  std::vector<OperatorOrder> orders;
+  for (const ZonePredecessor& predecessor : zone.get_predecessors()) {
+    if (order.scope == OrderScope::zone && zone.id == ZoneId{order.target}) {
+      orders.push_back(
+          {.scope = order.scope, .target = to_underlying(predecessor.zone), .zone_generation = predecessor.generation});
+    }
+  }
+  for (const BreakerPredecessor& entry : zone.get_breaker_predecessors()) {
+    if (order.scope == OrderScope::breaker && entry.breaker == TerminalId{order.target}) {
+      orders.push_back({.scope = order.scope, .target = to_underlying(entry.predecessor)});
+    }
+  }
+  return orders;
+}
+
+/// Lifts the inherited orders of one area.
+class InheritedOrderLifter {
+ public:
+  InheritedOrderLifter(const MasterClients& masters, OrderRecipients area_masters, const OperatorOrder& reversal,
+                       const OperatorKey& key, Duration timeout)
+      : masters_(masters), area_masters_(std::move(area_masters)), reversal_(reversal), key_(key), timeout_(timeout) {}
+
+  /// Throws std::runtime_error, whose text says what is not confirmed.
+  void lift_orders(std::string& text) {
+    read_settings();
+    for (const OperatorOrder& order : settings_.orders) {
+      if (!is_inhibiting(order.action) || get_reversal(order.action) != reversal_.action ||
+          order.scope != reversal_.scope || have_same_setting(order, reversal_)) {
+        continue;
+      }
+      const std::set<std::uint32_t> targets = list_running_targets(order);
+      if (is_for_later_revision(order, targets)) {
+        throw std::runtime_error(fmt::format("{} has a {} from a later revision. Use the running files",
+                                             format_target(order), get_name(order.action)));
+      }
+      if (order.target == reversal_.target || targets.contains(reversal_.target)) {
+        lift_order(order, text);
+      }
+    }
+  }
+
+ private:
+  static const std::vector<ZoneConfig>& get_zones(const OrderRecipient& master) {
+    return master.running->config.master.zones;
+  }
+
+  void read_settings() {
+    std::string error = "no master has recovered its orders";
+    bool has_recovered = false;
+    for (const OrderRecipient& master : area_masters_) {
+      try {
+        const OrderState state = master.master->fetch_order_state();
+        std::ranges::for_each(state.settings, [&](const OperatorOrder& order) { settings_.merge_order(order); });
+        has_recovered |= state.has_recovered;
+      } catch (const std::runtime_error& exception) {
+        error = exception.what();
+      }
+    }
+    if (!has_recovered && std::ranges::any_of(area_masters_, [&](const auto& master) { return has_lineage(master); })) {
+      throw std::runtime_error(fmt::format("a block from an earlier revision may remain ({})", error));
+    }
+  }
+
+  bool has_lineage(const OrderRecipient& master) const {
+    return get_target_generation(reversal_, get_zones(master)) + reversal_.zone_generation != 0 ||
+           reversal_targets_.size() > reversal_targets_.count(reversal_.target) ||
+           std::ranges::any_of(get_zones(master), [&](const ZoneConfig& zone) {
+             return !list_predecessor_orders(zone, reversal_).empty();
+           });
+  }
+
+  std::string format_target(const OperatorOrder& order) const {
+    return format_order_target(area_masters_.front().running->catalog, order);
+  }
+
+  std::set<std::uint32_t> list_running_targets(const OperatorOrder& order) const {
+    std::set<std::uint32_t> targets;
+    for (const OrderRecipient& master : area_masters_) {
+      targets.merge(list_bound_targets(order, get_zones(master)));
+    }
+    return targets;
+  }
+
+  /// Returns whether `order`, which binds `targets`, is one on a successor of the reversal's target.
+  bool is_for_later_revision(const OperatorOrder& order, const std::set<std::uint32_t>& targets) const {
+    return targets.contains(order.target) &&
+           (order.target == reversal_.target ? order.zone_generation > reversal_.zone_generation
+                                             : reversal_targets_.contains(order.target));
+  }
+
+  void lift_order(const OperatorOrder& order, std::string& text) const {
+    const OrderRecipient& master = area_masters_.front();
+    const std::string name = format_target(order);
+    const std::set<std::uint32_t> targets = list_bound_targets(order, get_zones(master));
+    // A copy for a successor does not bind the nodes that still run the predecessor.
+    if (targets != list_bound_targets(order, get_zones(area_masters_.back()))) {
+      throw std::runtime_error(
+          fmt::format("the {} of {} from an earlier revision remains until both masters run the same files",
+                      get_name(order.action), name));
+    }
+    for (const std::uint32_t target : targets) {
+      OperatorOrder copy = quote_order(order);
+      copy.target = target;
+      copy.location = find_target_location(copy, get_zones(master));
+      copy.zone_generation = get_target_generation(copy, get_zones(master));
+      if (target != reversal_.target && have_same_setting(copy, order)) {
+        throw std::runtime_error(fmt::format("the {} of {} binds this {} too, which once replaced it",
+                                             get_name(order.action), name, get_name(order.scope)));
+      }
+      const OperatorOrder* own_order = settings_.find_order(copy);
+      if (target != reversal_.target &&
+          (own_order == nullptr || (is_reversal(own_order->action) && own_order->issued_at <= order.issued_at))) {
+        confirm_order(copy);
+        text += fmt::format("{} keeps the {} that it shared with this {}.\n", format_target(copy),
+                            get_name(order.action), get_name(order.scope));
+      }
+    }
+    OperatorOrder reversal = reversal_;
+    reversal.target = order.target;
+    reversal.location = order.location;
+    reversal.zone_generation = order.zone_generation;
+    confirm_order(reversal);
+    text += fmt::format("Lifted the {} of {} from an earlier revision.\n", get_name(order.action), name);
+  }
+
+  void confirm_order(OperatorOrder order) const {
+    order.area = area_masters_.front().running->config.master.area.id;
+    order.issued_at = {};
+    order.ownership_id = 0;
+    if (const OrderReport report = execute_order(masters_, area_masters_, order, key_, timeout_);
+        !report.is_confirmed || (report.is_moved && is_inhibiting(order.action))) {
+      throw std::runtime_error(fmt::format(
+          "an order from an earlier revision may remain, because `{}` of {} failed:\n{}", get_name(order.action),
+          format_target(order), report.is_confirmed ? "its zone is changing area" : report.text));
+    }
+  }
+
+  const MasterClients& masters_;
+  /// Those that answer.
+  OrderRecipients area_masters_;
+  const OperatorOrder& reversal_;
+  const OperatorKey& key_;
+  Duration timeout_;
+  std::set<std::uint32_t> reversal_targets_ = list_running_targets(reversal_);
+  RolloutState settings_;
+};
+
+}  // namespace
+
+std::optional<std::string> find_running_predecessor(const MasterClients& masters, const OrderRecipients& recipients,
+                                                    const OperatorOrder& order) {
+  std::vector<OperatorOrder> predecessors;
+  for (const MasterClient& master : masters) {
+    for (const ZoneConfig& zone : master.get_catalog().get_master().zones) {
+      std::ranges::copy(list_predecessor_orders(zone, order), std::back_inserter(predecessors));
+    }
+  }
+  // The id of a removed breaker may return beside its successor.
+  std::erase_if(predecessors, [&](const OperatorOrder& predecessor) {
+    return order.scope == OrderScope::breaker && std::ranges::any_of(masters, [&](const MasterClient& master) {
+             return master.get_catalog().has_terminal(TerminalId{predecessor.target});
+           });
+  });
+  for (const auto& [master, running, error] : recipients) {
+    if (!running) {
+      continue;
+    }
+    const std::vector<ZoneConfig>& zones = running->config.master.zones;
+    for (OperatorOrder predecessor : predecessors) {
+      const std::uint32_t generation = get_target_generation(predecessor, zones);
+      if (generation <= std::exchange(predecessor.zone_generation, generation) &&
+          list_bound_targets(predecessor, zones).contains(predecessor.target) &&
+          !list_bound_targets(order, zones).contains(predecessor.target)) {
+        return fmt::format(
+            "{} runs earlier files, in which its plant belongs to {} {}. Give the order for that, with those files",
+            master->get_name(), get_name(order.scope), format_order_target(running->catalog, predecessor));
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+OrderReport lift_inherited_orders(const MasterClients& masters, const OrderRecipients& recipients,
+                                  const OperatorOrder& reversal, const OperatorKey& key, Duration timeout) {
+  std::map<AreaId, OrderRecipients> area_masters;
+  for (const OrderRecipient& recipient : recipients) {
+    if (recipient.running) {
+      area_masters[recipient.running->config.master.area.id].push_back(recipient);
+    }
+  }
+  OrderReport report{.is_confirmed = true};
+  for (const auto& [area, answering] : area_masters) {
+    try {
+      InheritedOrderLifter(masters, answering, reversal, key, timeout).lift_orders(report.text);
+    } catch (const std::runtime_error& error) {
+      report.is_confirmed = false;
+      report.text += fmt::format("NOT confirmed: in area {}, {}\n", to_underlying(area), error.what());
+    }
+  }
+  return report;
+}
+
+}  // namespace wabp

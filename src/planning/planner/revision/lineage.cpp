@@ -1,0 +1,295 @@
+#include "planning/planner/revision/lineage.hpp"
+
+#include <algorithm>
+#include <set>
+#include <utility>
+
+#include "planning/planner/terminal_builder.hpp"
+
+namespace wabp {
+namespace {
+
+/// Pairs of a permanent id in the previous plan and one in the revised plan.
+template <class Id>
+using SuccessorPairs = std::set<std::pair<Id, Id>>;
+
+template <class Id>
+bool is_continued(const SuccessorPairs<Id>& pairs, Id old_id, Id id) {
+  return old_id == id || pairs.contains({old_id, id});
+}
+
+template <class Id>
+bool is_any_continued(const SuccessorPairs<Id>& pairs, const std::set<Id>& old_ids, const std::set<Id>& ids) {
+  return std::ranges::any_of(old_ids, [&](Id old_id) {
+    return std::ranges::any_of(ids, [&](Id id) { return is_continued(pairs, old_id, id); });
+  });
+}
+
+/// Adds the pairs of elements for which `is_exact` holds, and then those for which `is_likely` holds among the elements
+/// that have none.
+template <class Id, class Element>
+void add_best_pairs(const std::map<Id, Element>& old_elements, const std::map<Id, Element>& elements,
+                    const auto& is_exact, const auto& is_likely, SuccessorPairs<Id>& pairs) {
+  const auto list_unique = [](const std::map<Id, Element>& own, const std::map<Id, Element>& other) {
+    std::map<Id, const Element*> unique;
+    for (const auto& [id, element] : own) {
+      if (!other.contains(id)) {
+        unique[id] = &element;
+      }
+    }
+    return unique;
+  };
+  std::map<Id, const Element*> removed = list_unique(old_elements, elements);
+  std::map<Id, const Element*> added = list_unique(elements, old_elements);
+  const auto add_pairs = [&](const auto& is_match) {
+    for (const auto& [old_id, old_element] : removed) {
+      for (const auto& [id, element] : added) {
+        if (is_match(*old_element, *element)) {
+          pairs.emplace(old_id, id);
+        }
+      }
+    }
+  };
+  add_pairs(is_exact);
+  for (const auto& [old_id, id] : pairs) {
+    removed.erase(old_id);
+    added.erase(id);
+  }
+  add_pairs(is_likely);
+}
+
+/// The plant of one plan, by permanent ids.
+struct PlantIndex {
+  struct BranchPlant {
+    std::string name;
+    std::set<NodeId> substations;
+  };
+
+  struct BreakerPlant {
+    NodeId substation{};
+    /// Its index in IdRegistry::breakers if it is listed.
+    std::optional<std::uint32_t> listed_index;
+    bool is_feeder = false;
+    BusId bus{};
+    /// The lines and transformers that it bounds.
+    std::set<ZoneId> branches;
+    /// The failure zone of each of its directions, with the zone in front of that.
+    std::map<ZoneId, ZoneId> front_zones;
+  };
+
+  explicit PlantIndex(const Plan& plan) {
+    const PermanentIds& ids = plan.permanent_ids;
+    for (const ZoneConfig& zone : plan.zones) {
+      const ZoneId id = ids.get_id(zone.id);
+      for (const ZoneTerminal& breaker : zone.breakers) {
+        zones.insert(id);
+        if (zone.kind == ZoneKind::bus) {
+          bus_breakers[id].insert(ids.get_id(breaker.terminal));
+        } else if (is_branch_kind(zone.kind)) {
+          branches[id].name = zone.name;
+          branches[id].substations.insert(ids.get_id(breaker.substation));
+          breakers[ids.get_id(breaker.terminal)].branches.insert(id);
+        }
+      }
+    }
+    for (const PlanTerminal& terminal : plan.terminals) {
+      BreakerPlant& breaker = breakers[ids.get_id(terminal.config.get_breaker())];
+      breaker.substation = ids.get_id(terminal.substation);
+      breaker.is_feeder = !terminal.branch && !terminal.switch_index;
+      breaker.bus = ids.buses[terminal.node];
+      if (terminal.switch_index) {
+        breaker.listed_index = ids.breakers.at(*terminal.switch_index);
+      }
+      if (const ZoneConfig& failure = get_breaker_failure_zone(plan, terminal.config.id); can_trip(failure)) {
+        breaker.front_zones[ids.get_id(failure.id)] = ids.get_id(get_front_zone(plan, terminal).id);
+      }
+    }
+    for (BusIndex bus = 0; bus < plan.grid.buses.size(); ++bus) {
+      if (can_trip(get_covering_zone(plan, bus))) {
+        covering_zones[ids.buses[bus]] = ids.get_id(plan.bus_zones[bus]);
+      }
+    }
+  }
+
+  /// Those that can trip.
+  std::set<ZoneId> zones;
+  std::map<ZoneId, BranchPlant> branches;
+  std::map<ZoneId, std::set<TerminalId>> bus_breakers;
+  std::map<BusId, ZoneId> covering_zones;
+  std::map<TerminalId, BreakerPlant> breakers;
+};
+
+class SuccessorSearch {
+ public:
+  SuccessorSearch(const PlantIndex& previous, const PlantIndex& revised) : previous_(previous), revised_(revised) {
+    match_branches();
+    match_breakers();
+    match_buses();
+    for (const auto& [id, breaker] : previous.breakers) {
+      if (revised.breakers.contains(id)) {
+        match_failure_zones(breaker, revised.breakers.at(id));
+      }
+    }
+    for (const auto& [old_id, id] : breaker_pairs) {
+      match_failure_zones(previous.breakers.at(old_id), revised.breakers.at(id));
+    }
+  }
+
+  SuccessorPairs<ZoneId> zone_pairs;
+  SuccessorPairs<TerminalId> breaker_pairs;
+
+ private:
+  using BranchPlant = PlantIndex::BranchPlant;
+  using BreakerPlant = PlantIndex::BreakerPlant;
+
+  void match_branches() {
+    const auto has_same_name = [](const BranchPlant& old_branch, const BranchPlant& branch) {
+      return old_branch.name == branch.name;
+    };
+    const auto has_same_ends = [](const BranchPlant& old_branch, const BranchPlant& branch) {
+      return old_branch.substations == branch.substations;
+    };
+    add_best_pairs(previous_.branches, revised_.branches, has_same_name, has_same_ends, zone_pairs);
+  }
+
+  void match_breakers() {
+    const auto has_same_role = [&](const BreakerPlant& old_breaker, const BreakerPlant& breaker) {
+      return old_breaker.substation == breaker.substation &&
+             ((old_breaker.branches.empty() && breaker.branches.empty()) ||
+              is_any_continued(zone_pairs, old_breaker.branches, breaker.branches));
+    };
+    const auto is_same_device = [&](const BreakerPlant& old_breaker, const BreakerPlant& breaker) {
+      if (old_breaker.listed_index || breaker.listed_index) {
+        return old_breaker.listed_index == breaker.listed_index;
+      }
+      // A feeder bounds a branch only while its bus is a junction.
+      return old_breaker.bus == breaker.bus && old_breaker.is_feeder == breaker.is_feeder &&
+             (breaker.is_feeder || has_same_role(old_breaker, breaker));
+    };
+    add_best_pairs(previous_.breakers, revised_.breakers, is_same_device, has_same_role, breaker_pairs);
+  }
+
+  /// A zone continues those that had one of its buses, but a node passes nothing from one branch to another. An added
+  /// or removed bus zone also follows its bays.
+  void match_buses() {
+    for (const auto& [bus, old_zone] : previous_.covering_zones) {
+      if (const auto zone = revised_.covering_zones.find(bus);
+          zone != revised_.covering_zones.end() && zone->second != old_zone &&
+          !(previous_.branches.contains(old_zone) && revised_.branches.contains(zone->second))) {
+        zone_pairs.emplace(old_zone, zone->second);
+      }
+    }
+    std::map<ZoneId, std::set<TerminalId>> added_zones = revised_.bus_breakers;
+    std::erase_if(added_zones, [&](const auto& zone) { return previous_.zones.contains(zone.first); });
+    for (const auto& [old_zone, old_breakers] : previous_.bus_breakers) {
+      for (const auto& [zone, breakers] :
+           revised_.zones.contains(old_zone) ? std::as_const(added_zones) : revised_.bus_breakers) {
+        if (is_any_continued(breaker_pairs, old_breakers, breakers)) {
+          zone_pairs.emplace(old_zone, zone);
+        }
+      }
+    }
+  }
+
+  /// Each direction continues the same one. One without a counterpart is paired with both, since an order covers both.
+  void match_failure_zones(const BreakerPlant& old_breaker, const BreakerPlant& breaker) {
+    const auto is_same_direction = [&](const auto& old_side, const auto& side) {
+      return old_side.first == side.first || is_continued(zone_pairs, old_side.second, side.second);
+    };
+    for (const auto& old_side : old_breaker.front_zones) {
+      for (const auto& side : breaker.front_zones) {
+        const auto has_old_direction = [&](const auto& other) { return is_same_direction(old_side, other); };
+        const auto has_new_direction = [&](const auto& other) { return is_same_direction(other, side); };
+        if (old_side.first != side.first &&
+            (is_same_direction(old_side, side) || std::ranges::none_of(breaker.front_zones, has_old_direction) ||
+             std::ranges::none_of(old_breaker.front_zones, has_new_direction))) {
+          zone_pairs.emplace(old_side.first, side.first);
+        }
+      }
+    }
+  }
+
+  const PlantIndex& previous_;
+  const PlantIndex& revised_;
+};
+
+void record_breaker_predecessors(const SuccessorPairs<TerminalId>& pairs, IdRegistry& registry) {
+  const auto old_entries = registry.breaker_predecessors.value_or(std::vector<BreakerPredecessor>());
+  // By the breaker.
+  std::set<std::pair<TerminalId, TerminalId>> entries;
+  for (const BreakerPredecessor& entry : old_entries) {
+    entries.emplace(entry.breaker, entry.predecessor);
+  }
+  for (const auto& [old_id, id] : pairs) {
+    entries.emplace(id, old_id);
+    for (auto entry = std::ranges::lower_bound(old_entries, old_id, {}, &BreakerPredecessor::breaker);
+         entry != old_entries.end() && entry->breaker == old_id; ++entry) {
+      entries.emplace(id, entry->predecessor);
+    }
+  }
+  registry.breaker_predecessors.reset();
+  for (const auto& [id, old_id] : entries) {
+    if (id != old_id) {
+      get_or_create(registry.breaker_predecessors).push_back({id, old_id});
+    }
+  }
+}
+
+void add_zone_predecessor(ZonePredecessor predecessor, ZoneLineage& lineage) {
+  const auto position = std::ranges::lower_bound(lineage.predecessors, predecessor.zone, {}, &ZonePredecessor::zone);
+  if (position != lineage.predecessors.end() && position->zone == predecessor.zone) {
+    position->generation = std::max(position->generation, predecessor.generation);
+  } else if (predecessor.zone != lineage.zone) {
+    lineage.predecessors.insert(position, predecessor);
+  }
+}
+
+void record_zone_predecessors(const SuccessorPairs<ZoneId>& pairs, const PlantIndex& previous,
+                              const PlantIndex& revised, IdRegistry& registry) {
+  std::map<ZoneId, ZoneLineage> old_lineages;
+  for (const ZoneLineage& lineage : registry.zone_lineages.value_or(std::vector<ZoneLineage>())) {
+    old_lineages[lineage.zone] = lineage;
+  }
+  std::map<ZoneId, ZoneLineage> lineages = old_lineages;
+  const auto get_lineage = [&](ZoneId zone) -> ZoneLineage& {
+    return lineages.try_emplace(zone, ZoneLineage{zone}).first->second;
+  };
+  // A new generation separates the later orders on a zone from those that bind other zones or were for less plant.
+  std::set<ZoneId> renewed_zones;
+  for (const auto& [old_id, id] : pairs) {
+    add_zone_predecessor({old_id, old_lineages[old_id].generation}, get_lineage(id));
+    for (const ZonePredecessor& predecessor : old_lineages[old_id].predecessors) {
+      add_zone_predecessor(predecessor, get_lineage(id));
+    }
+    if (previous.zones.contains(id)) {
+      renewed_zones.insert(id);
+    }
+  }
+  for (const auto& [id, lineage] : lineages) {
+    for (const ZonePredecessor& predecessor : lineage.predecessors) {
+      if (revised.zones.contains(predecessor.zone) &&
+          predecessor.generation >= old_lineages[predecessor.zone].generation) {
+        renewed_zones.insert(predecessor.zone);
+      }
+    }
+  }
+  for (const ZoneId zone : renewed_zones) {
+    ++get_lineage(zone).generation;
+  }
+  registry.zone_lineages.reset();
+  for (const auto& [id, lineage] : lineages) {
+    get_or_create(registry.zone_lineages).push_back(lineage);
+  }
+}
+
+}  // namespace
+
+void record_predecessors(const Plan& previous, Plan& plan) {
+  const PlantIndex previous_plant(previous);
+  const PlantIndex revised_plant(plan);
+  const SuccessorSearch search(previous_plant, revised_plant);
+  record_breaker_predecessors(search.breaker_pairs, plan.registry);
+  record_zone_predecessors(search.zone_pairs, previous_plant, revised_plant, plan.registry);
+}
+
+}  // namespace wabp

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "planning/planner/plan.hpp"
+
+namespace wabp {
+
+/// Adds to the registry of `plan` the zones and breakers of `previous` that each of its own continues, with their
+/// earlier predecessors, so that the nodes apply the orders on those. Where plant may only have been renamed without
+/// --rename, it counts as continued.
+void record_predecessors(const Plan& previous, Plan& plan);
+
+}  // namespace wabp

@@ -1,0 +1,207 @@
+#include "apps/end_to_end/two_area_test.hpp"
+
+namespace wabp {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::UnorderedElementsAre;
+
+/// Aldwick is a diameter: ALD_A --CB1-- L1 --CB2-- L4 --CB3-- ALD_B. The plan in "copy" finds the nodes of "run".
+class StationOrderTest : public TwoAreaTest {
+ protected:
+  void SetUp() override {
+    TwoAreaTest::SetUp();
+    directory.write_file("grid/buses.csv",
+                         "name,substation,kv,load_mw\nALD_A,Aldwick,220,10\nALD_B,Aldwick,220,10\n"
+                         "ALD_N1,Aldwick,220,0\nALD_N2,Aldwick,220,0\n");
+    directory.write_file("grid/breakers.csv",
+                         "name,from,to,kind\nCB1,ALD_A,ALD_N1,breaker\nCB2,ALD_N1,ALD_N2,breaker\n"
+                         "CB3,ALD_N2,ALD_B,breaker\n");
+    edit_grid("L1,Aldwick,Brenmoor,,220,56.2,3.4,17.1,2", "L1,ALD_N1,Brenmoor,,220,56.2,3.4,17.1,1");
+    edit_grid("L4,Dunmere,Aldwick", "L4,Dunmere,ALD_N2");
+  }
+
+  void append_rows(const std::string& table, const std::string& rows) const {
+    directory.write_file("grid/" + table, directory.read_file("grid/" + table) + rows);
+  }
+
+  /// Gives new ids to the breakers around the node of L1.
+  void add_fourth_breaker() const {
+    append_rows("buses.csv", "ALD_C,Aldwick,220,10\n");
+    append_rows("breakers.csv", "CB4,ALD_C,ALD_N1,breaker\n");
+  }
+
+  /// Turns the diameter into the double busbar "ALD_A + ALD_B", or with `has_selectors` false into two bus zones.
+  void write_double_busbar(bool has_selectors) const {
+    directory.write_file("grid/breakers.csv",
+                         "name,from,to,kind,normally_open\nBC,ALD_A,ALD_B,breaker,no\n"
+                         "CB1,ALD_S1,ALD_N1,breaker,no\nDS1A,ALD_A,ALD_S1,disconnector,no\n"
+                         "CB3,ALD_S2,ALD_N2,breaker,no\nDS2B,ALD_B,ALD_S2,disconnector,no\n");
+    if (has_selectors) {
+      append_rows("breakers.csv", "DS1B,ALD_B,ALD_S1,disconnector,yes\nDS2A,ALD_A,ALD_S2,disconnector,yes\n");
+    }
+    if (directory.read_file("grid/buses.csv").find("ALD_S1") == std::string::npos) {
+      append_rows("buses.csv", "ALD_S1,Aldwick,220,0\nALD_S2,Aldwick,220,0\n");
+    }
+  }
+
+  void start_with_copy() {
+    copy_plan();
+    connect_copy();
+    restart_nodes();
+  }
+
+  void deploy_with_rollout() {
+    run_order("run", {"rollout", "begin"}, 0);
+    restart_nodes();
+    run_order("run", {"rollout", "commit"}, 0);
+  }
+};
+
+TEST_F(StationOrderTest, MiddleBreakerKeepsItsBlockInARolloutAndTakesOrdersBetweenTwoAreas) {
+  write_plan("run");
+  restart_nodes();
+  run_order("run", {"block", "--breaker", "CB2"}, 0);
+  run_order("run", {"block", "--zone", "breaker of CB2"}, 0);
+  exchange_tie_lines("run");
+  deploy_with_rollout();
+  expect_blocks(testing::IsSupersetOf({"0 Aldwick/CB2", "1 Aldwick/CB2"}));
+  expect_zone_inhibition("L4", "operator_block");
+  run_order("run", {"unblock", "--breaker", "CB2"}, 0);
+  expect_zone_inhibition("L4", "");
+  for (const char* zone : {"breaker of CB2", "breaker of CB2 (reverse)"}) {
+    expect_zone_inhibition(zone, "operator_block");
+  }
+  run_order("run", {"unblock", "--zone", "breaker of CB2"}, 0);
+  expect_blocks(IsEmpty());
+  run_order("run", {"test-trip", "--breaker", "CB2"}, 0);
+  run_order("run", {"block", "--breaker", "CB2"}, 0);
+  expect_blocks(ElementsAre("0 Aldwick/CB2", "1 Aldwick/CB2"));
+}
+
+TEST_F(StationOrderTest, OrderOnABreakersFailureCoversBothDirectionsOrNamesTheMissingArea) {
+  write_plan("run");
+  restart_nodes();
+  exchange_tie_lines("run");
+  deploy_with_rollout();
+  run_order("run", {"shadow", "on", "--zone", "breaker of CB2 (reverse)"}, 0);
+  expect_blocks(UnorderedElementsAre("0 breaker of CB2 (reverse)", "1 breaker of CB2"));
+  run_order("run", {"shadow", "off", "--zone", "breaker of CB2"}, 0);
+  expect_blocks(IsEmpty());
+  EXPECT_THAT(run_order("run/nodes/area1-primary", {"block", "--zone", "breaker of CB2"}, 1),
+              HasSubstr("area 0 may have the other direction"));
+}
+
+TEST_F(StationOrderTest, BlockBetweenThePlanAndItsDeploymentFollowsTheBreaker) {
+  write_plan("run");
+  start_with_copy();
+  add_fourth_breaker();
+  revise_plan("run");
+  EXPECT_THAT(run_order("run", {"block", "--breaker", "CB1"}, 1), HasSubstr("runs earlier files"));
+  run_order("copy", {"block", "--breaker", "CB1"}, 0);
+  restart_nodes();
+  expect_blocks(ElementsAre("0 Aldwick/CB1"));
+  expect_zone_inhibition("ALD_A", "operator_block");
+  expect_zone_inhibition("ALD_C", "");
+  run_order("run", {"unblock", "--breaker", "CB1"}, 0);
+  expect_blocks(IsEmpty());
+
+  run_order("copy", {"block", "--breaker", "CB1"}, 0);
+  expect_zone_inhibition("ALD_A", "operator_block");
+  run_order("run", {"block", "--breaker", "CB1"}, 0);
+  EXPECT_THAT(run_order("copy", {"unblock", "--breaker", "CB1"}, 1), HasSubstr("from a later revision"));
+  expect_zone_inhibition("ALD_A", "operator_block");
+}
+
+TEST_F(StationOrderTest, RolloutTakesABlockToABreakerWithANewId) {
+  write_plan("run");
+  restart_nodes();
+  run_order("run", {"block", "--breaker", "CB2"}, 0);
+  run_order("run", {"block", "--zone", "breaker of CB2"}, 0);
+  add_fourth_breaker();
+  revise_plan("run");
+  exchange_tie_lines("run");
+  deploy_with_rollout();
+  expect_blocks(testing::IsSupersetOf({"1 Aldwick/CB2", "1 breaker of CB2"}));
+  run_order("run", {"unblock", "--breaker", "CB2"}, 0);
+  expect_zone_inhibition("L4", "");
+  expect_zone_inhibition("L1", "");
+  expect_zone_inhibition("breaker of CB2", "operator_block");
+}
+
+TEST_F(StationOrderTest, SeparatedBusbarsInheritTheOrdersAndAreLiftedOneByOne) {
+  write_double_busbar(true);
+  write_plan("run");
+  restart_nodes();
+  run_order("run", {"block", "--zone", "ALD_A + ALD_B"}, 0);
+  run_order("run", {"shadow", "on", "--zone", "ALD_A + ALD_B"}, 0);
+  write_double_busbar(false);
+  revise_plan("run");
+  restart_nodes();
+  run_order("run", {"block", "--zone", "ALD_A"}, 0);
+  expect_zone_inhibition("ALD_B", "operator_block");
+  EXPECT_THAT(run_order("run", {"unblock", "--zone", "ALD_A"}, 0), HasSubstr(R"("ALD_B" keeps the block)"));
+  expect_zone_inhibition("ALD_A", "shadow_mode");
+  expect_zone_inhibition("ALD_B", "operator_block");
+  run_order("run", {"unblock", "--zone", "ALD_B"}, 0);
+  expect_zone_inhibition("ALD_B", "shadow_mode");
+  run_order("run", {"shadow", "off", "--zone", "ALD_B"}, 0);
+  expect_blocks(ElementsAre("0 ALD_A"));
+  expect_zone_inhibition("ALD_B", "");
+  expect_zone_inhibition("ALD_A", "shadow_mode");
+}
+
+TEST_F(StationOrderTest, JoinedBusbarsKeepTheBlockOfEither) {
+  write_double_busbar(false);
+  write_plan("run");
+  restart_nodes();
+  run_order("run", {"block", "--zone", "ALD_B"}, 0);
+  run_order("run", {"unblock", "--zone", "ALD_A"}, 0);
+  write_double_busbar(true);
+  revise_plan("run");
+  restart_nodes();
+  expect_blocks(ElementsAre("0 ALD_A + ALD_B"));
+  expect_zone_inhibition("ALD_A + ALD_B", "operator_block");
+  run_order("run", {"unblock", "--zone", "ALD_A + ALD_B"}, 0);
+  expect_blocks(IsEmpty());
+}
+
+TEST_F(StationOrderTest, NameThatHasPassedToAnotherBreakerIsRefused) {
+  write_plan("run");
+  copy_plan();
+  connect_copy();
+  edit_grid("CB3", "CB4");
+  edit_grid("CB2", "CB3");
+  edit_grid("\nL2,", "\nL0,");
+  edit_grid("\nL3,", "\nL2,");
+  revise_plan("run",
+              {"--rename", "CB3", "CB4", "--rename", "CB2", "CB3", "--rename", "L2", "L0", "--rename", "L3", "L2"});
+  restart_nodes();
+  run_order("run", {"block", "--breaker", "CB4"}, 0);
+  for (const char* action : {"block", "unblock"}) {
+    EXPECT_THAT(run_order("copy", {action, "--breaker", "CB3"}, 1),
+                HasSubstr(R"(is "CB3" in the given files, but "CB4")"));
+    EXPECT_THAT(run_order("copy", {action, "--breaker", "Calder/L2 at Calder 220kV"}, 1), HasSubstr("NOT sent"));
+  }
+  run_order("copy", {"block", "--breaker", "CB1"}, 0);
+  expect_blocks(ElementsAre("0 Aldwick/CB4", "0 Aldwick/CB1"));
+}
+
+TEST_F(StationOrderTest, ZoneThatAMergeAddsInheritsTheBlockOfItsFormerArea) {
+  write_plan("run");
+  revise_plan("run", {"--dead-station-delay-ms", "200"});
+  ASSERT_THAT(directory.read_file("run/nodes/area0-primary/config.toml") +
+                  directory.read_file("run/nodes/area1-primary/config.toml"),
+              testing::Not(HasSubstr("dead station Dunmere")));
+  restart_nodes();
+  run_order("run", {"block", "--area", "1"}, 0);
+  revise_plan("run", {"--areas", "1"});
+  deploy_with_rollout();
+  expect_zone_inhibition("dead station Dunmere", "operator_block");
+  expect_zone_inhibition("dead station Höllental", "");
+}
+
+}  // namespace
+}  // namespace wabp

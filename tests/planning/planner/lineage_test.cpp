@@ -1,0 +1,115 @@
+#include <fmt/core.h>
+#include <boost/algorithm/string/replace.hpp>
+
+#include "planning/planner/revision_fixture.hpp"
+#include "protocol/orders/order_table.hpp"
+#include "protocol/orders/target_location.hpp"
+#include "support/station_examples.hpp"
+
+namespace wabp {
+namespace {
+
+using testing::IsEmpty;
+using testing::UnorderedElementsAre;
+
+/// Makes blocks under one revision of the breaker-and-a-half example, and lists what they bind under a later one.
+class Lineage : public RevisionTest {
+ protected:
+  Lineage() {
+    grid_path = get_path("grid");
+    std::filesystem::copy(get_station_example_path("breaker-and-a-half"), grid_path);
+    plan_grid();
+  }
+
+  void replace_text(const std::string& table, const std::string& text, const std::string& replacement) const {
+    const std::string rows = directory.read_file("grid/" + table);
+    EXPECT_THAT(rows, testing::HasSubstr(text));
+    directory.write_file("grid/" + table, boost::replace_all_copy(rows, text, replacement));
+  }
+
+  void append_row(const std::string& table, const std::string& row) const {
+    directory.write_file("grid/" + table, directory.read_file("grid/" + table) + row + "\n");
+  }
+
+  OperatorOrder make_block(OrderScope scope, const std::string& name) const {
+    const std::vector<ZoneConfig> zones = read_master().master.zones;
+    OperatorOrder order{.scope = scope,
+                        .target = read_ids().at((scope == OrderScope::zone ? "zone " : "terminal ") + name)};
+    order.location = find_target_location(order, zones);
+    order.zone_generation = get_target_generation(order, zones);
+    return order;
+  }
+
+  std::vector<std::string> list_bound_names(const OperatorOrder& order) const {
+    const std::vector<ZoneConfig> zones = read_master().master.zones;
+    const std::string prefix = order.scope == OrderScope::zone ? "zone " : "terminal ";
+    std::vector<std::string> names;
+    for (const auto& [name, id] : read_ids()) {
+      if (name.starts_with(prefix) && list_bound_targets(order, zones).contains(id) &&
+          !targets_other_plant(order, zones)) {
+        names.push_back(name.substr(prefix.size()));
+      }
+    }
+    return names;
+  }
+};
+
+TEST_F(Lineage, BreakerAndItsFailureKeepTheirBlocksThroughSeveralRevisions) {
+  const OperatorOrder breaker = make_block(OrderScope::breaker, "CB02");
+  const OperatorOrder failure = make_block(OrderScope::zone, "breaker of CB02");
+  for (const std::string suffix : {"C", "D"}) {
+    append_row("buses.csv", "ASH400" + suffix + ",Ashford,400,10,0");
+    append_row("breakers.csv", fmt::format("CB0{0},ASH400{0},ASH_N1,breaker,3000/1,5P20", suffix));
+    plan_grid();
+    EXPECT_NE(make_block(OrderScope::breaker, "CB02").target, breaker.target);
+    EXPECT_THAT(list_bound_names(breaker), UnorderedElementsAre("CB02"));
+    EXPECT_THAT(list_bound_names(failure), UnorderedElementsAre("breaker of CB02"));
+  }
+  EXPECT_THAT(plan_grid(), testing::HasSubstr("No node needs new files."));
+}
+
+TEST_F(Lineage, LineWhoseEndIsConvertedKeepsItsBlocks) {
+  const OperatorOrder line = make_block(OrderScope::zone, "EAS-FEN");
+  const OperatorOrder converted_end = make_block(OrderScope::breaker, "EAS-FEN at FEN230");
+  const OperatorOrder far_end = make_block(OrderScope::breaker, "EAS-FEN at EAS230");
+  append_row("buses.csv", "FEN_N,Fenwick,230,0,0");
+  append_row("breakers.csv", "Q1,FEN230,FEN_N,breaker,2000/1,5P20");
+  replace_text("lines.csv", "EAS230,FEN230", "EAS230,FEN_N");
+  plan_grid();
+  EXPECT_THAT(list_bound_names(line), UnorderedElementsAre("EAS-FEN"));
+  EXPECT_THAT(list_bound_names(converted_end), UnorderedElementsAre("Q1"));
+  EXPECT_THAT(list_bound_names(far_end), UnorderedElementsAre("EAS-FEN at EAS230"));
+}
+
+TEST_F(Lineage, NewSectionInheritsOnlyTheEarlierBlocksOfItsBus) {
+  const OperatorOrder bus = make_block(OrderScope::zone, "ASH400");
+  append_row("buses.csv", "ASH400C,Ashford,400,10,0");
+  append_row("breakers.csv", "BS,ASH400,ASH400C,breaker,3000/1,5P20");
+  replace_text("breakers.csv", "CB21,ASH400,", "CB21,ASH400C,");
+  plan_grid();
+  EXPECT_THAT(list_bound_names(bus), UnorderedElementsAre("ASH400", "ASH400C"));
+  EXPECT_THAT(list_bound_names(make_block(OrderScope::zone, "ASH400")), UnorderedElementsAre("ASH400"));
+}
+
+TEST_F(Lineage, NodeThatBecomesABusbarInheritsTheBlockOfItsLine) {
+  const OperatorOrder line = make_block(OrderScope::zone, "ASH-BEL-1");
+  replace_text("breakers.csv", "DS01,ASH_N0,ASH_L0,disconnector,,", "CB05,ASH_N0,ASH_L0,breaker,3000/1,5P20");
+  plan_grid();
+  EXPECT_THAT(list_bound_names(line), UnorderedElementsAre("ASH-BEL-1", "ASH_N0"));
+  EXPECT_THAT(list_bound_names(make_block(OrderScope::zone, "ASH-BEL-1")), UnorderedElementsAre("ASH-BEL-1"));
+}
+
+TEST_F(Lineage, UndeclaredRenameKeepsTheBlockButAnotherLineGetsNone) {
+  const OperatorOrder renamed = make_block(OrderScope::zone, "BEL-LIN");
+  const OperatorOrder removed = make_block(OrderScope::zone, "DAL-FEN");
+  const OperatorOrder removed_breaker = make_block(OrderScope::breaker, "DAL-FEN at FEN230");
+  replace_text("lines.csv", "BEL-LIN,", "North,");
+  replace_text("lines.csv", "DAL-FEN,DAL230B", "LIN-FEN,LIN230");
+  plan_grid();
+  EXPECT_THAT(list_bound_names(renamed), UnorderedElementsAre("North"));
+  EXPECT_THAT(list_bound_names(removed), IsEmpty());
+  EXPECT_THAT(list_bound_names(removed_breaker), IsEmpty());
+}
+
+}  // namespace
+}  // namespace wabp
