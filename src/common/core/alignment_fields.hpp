@@ -33,6 +33,12 @@ struct VoltageAngle {
     return {{1, encode(0, kAngleUnitsPerTurn, is_60_hz).bytes[1]}};
   }
 
+  /// Returns an expired angle which states that the offset from another end's clock may be a cycle or more.
+  static constexpr VoltageAngle make_unproven(bool is_60_hz) {
+    return {{kUnprovenAngle, make_expired(is_60_hz).bytes[1]}};
+  }
+
+  constexpr bool is_unproven() const { return get_code() == kUnknownCode && get_angle() == kUnprovenAngle; }
   constexpr bool is_expired() const { return get_code() == kUnknownCode && get_angle() != 0; }
   constexpr bool is_present() const { return bytes[0] != 0 || bytes[1] != 0; }
   constexpr bool is_known() const { return get_code() != 0 && get_code() != kUnknownCode; }
@@ -44,6 +50,7 @@ struct VoltageAngle {
 
  private:
   static constexpr int kUnknownCode = 31;
+  static constexpr std::uint8_t kUnprovenAngle = 2;
 
   static constexpr int decode_tolerance(int code) { return code * code / 8; }
   constexpr int get_code() const { return bytes[1] / 4 % 32; }

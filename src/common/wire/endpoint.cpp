@@ -14,8 +14,8 @@ constexpr Duration kIsolationTimeout = 200ms;
 template <class T>
 constexpr TrafficClass select_traffic_class() {
   using BulkMessage = boost::mp11::mp_push_back<ReplicationMessage, AuditCopy, AuditReceipt>;
-  using RoutineMessage =
-      std::variant<Frame, MasterHeartbeat, SubstationHeartbeat, OrderSync, OrderQuery, PathProbe, StationProbe>;
+  using RoutineMessage = std::variant<Frame, MasterHeartbeat, SubstationHeartbeat, OrderSync, OrderQuery, PathProbe,
+                                      StationProbe, ClockProbe, ClockAnswer>;
   using UrgentMessage = std::variant<ForwardedEvidence, RefusalNotice, DeadStationReport, RecordRequest>;
   return AlternativeOf<T, BulkMessage>      ? TrafficClass::bulk
          : AlternativeOf<T, RoutineMessage> ? TrafficClass::routine

@@ -10,6 +10,7 @@
 #include "common/core/log_entry.hpp"
 #include "common/core/node.hpp"
 #include "common/wire/authority_messages.hpp"
+#include "common/wire/clock_messages.hpp"
 #include "common/wire/dead_station_messages.hpp"
 #include "common/wire/epoch_knowledge.hpp"
 #include "common/wire/record_block.hpp"
@@ -162,6 +163,8 @@ struct MasterHeartbeat {
   /// For each window of the receiver's zones that starts from this tick on, the sender has no report, or one that the
   /// receiver's own log holds.
   Tick no_report_from;
+  /// The sender's ClockMonitor::get_holdover_error().
+  std::uint16_t holdover_error_us = 0;
 };
 
 struct DatedBlock {
@@ -261,6 +264,8 @@ struct SubstationHeartbeat {
   /// compute_key_ring_digest() of the sender's keys.
   std::uint32_t key_ring_digest = 0;
   EpochKnowledge epoch_knowledge;
+  /// The sender's ClockMonitor::get_holdover_error().
+  std::uint16_t holdover_error_us = 0;
 };
 
 /// Returns the command deadline and window length, on which an area's nodes must agree, unless both are the defaults.
@@ -304,6 +309,6 @@ struct RefusalNotice {
 using ProtectionMessage =
     std::variant<Frame, Command, StagedDecision, Acknowledgement, ForwardedEvidence, RelayRequest, MasterHeartbeat,
                  SubstationHeartbeat, RefusalNotice, DryRun, PathProbe, FarEndRecord, FarEndRequest, DeadStationReport,
-                 StationProbe, StationHeard, RecordRequest>;
+                 StationProbe, StationHeard, RecordRequest, ClockProbe, ClockAnswer>;
 
 }  // namespace wabp

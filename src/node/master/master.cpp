@@ -169,7 +169,8 @@ void Master::dispatch_substation_messages(ByteSpan datagram, const Envelope& env
     }
     // After a start, masters and substations all distrust their clocks.
     const bool is_reference = !heartbeat.alarms.contains(Alarm::clock_fault) || !clock_monitor_.is_good();
-    clock_monitor_.on_peer_report(link_index, is_reference ? heartbeat.inbound_delay : std::nullopt);
+    clock_monitor_.on_peer_report(link_index, is_reference ? heartbeat.inbound_delay : std::nullopt,
+                                  heartbeat.holdover_error_us * 1us);
     order_dispatcher_.on_heartbeat(envelope.sender, link_index, now_);
     return true;
   };
@@ -183,6 +184,7 @@ void Master::dispatch_substation_messages(ByteSpan datagram, const Envelope& env
   };
   endpoint_.dispatch_messages(
       datagram, Overloaded{on_frame_message, on_heartbeat, on_probe, on_test_result,
+                           [&](const RelayRequest& request) { return on_relay_request(envelope.sender, request); },
                            [&](const Acknowledgement& message) { return on_acknowledgement(envelope, message); },
                            [&](const auto& message) { return on_common_message(envelope, message); }});
   if (reported_epoch) {
@@ -206,7 +208,7 @@ void Master::dispatch_peer_messages(ByteSpan datagram, const Envelope& envelope)
   };
   endpoint_.dispatch_messages(datagram,
                               Overloaded{on_evidence, on_notice, on_forwarded_acknowledgement,
-                                         [&](const RelayRequest& request) { return on_relay_request(request); },
+                                         [&](const RelayRequest& request) { return on_relay_request(peer_, request); },
                                          [&](const auto& message) { return on_common_message(envelope, message); }});
 }
 
@@ -294,12 +296,13 @@ bool Master::on_acknowledgement(const Envelope& envelope, const Acknowledgement&
   return true;
 }
 
-bool Master::on_relay_request(const RelayRequest& request) {
+bool Master::on_relay_request(NodeId sender, const RelayRequest& request) {
   const std::optional<DatagramHeader> header = decode_header(as_span(request.datagram));
-  if (!header || header->sender != peer_ || !links_.find_index(header->receiver)) {
+  if (!header || header->sender != sender || !links_.find_index(header->receiver) ||
+      (sender != peer_ && !is_clock_message(request.datagram[kHeaderSize]))) {
     return false;
   }
-  if (dispatcher_.may_relay(as_span(request.datagram), header->receiver)) {
+  if (sender != peer_ || dispatcher_.may_relay(as_span(request.datagram), header->receiver)) {
     transport_.send_datagram(header->receiver, as_span(request.datagram), TrafficClass::urgent);
   }
   return true;

@@ -59,7 +59,7 @@ class Master final : public Node, private DecisionListener, private FrameEvaluat
   void on_forwarded_evidence(const ForwardedEvidence& evidence, Timestamp received_at);
   void discard_records();
   bool on_acknowledgement(const Envelope& envelope, const Acknowledgement& acknowledgement);
-  bool on_relay_request(const RelayRequest& request);
+  bool on_relay_request(NodeId sender, const RelayRequest& request);
   void process_refusals(Timestamp drained_until);
   void update_durable_time();
   void send_heartbeats(Duration monotonic, Timestamp evaluated_until);

@@ -192,6 +192,7 @@ std::size_t SubstationLinks::fill_next_heartbeat(MasterHeartbeat& heartbeat, boo
   heartbeat.reported_until = std::min(link.last_tick, heartbeat.reported_until);
   heartbeat.no_report_from = link.no_report_from;
   heartbeat.inbound_delay = clock_monitor_.get_inbound_delay(index);
+  heartbeat.holdover_error_us = clock_monitor_.get_holdover_error_us();
   heartbeat.zone_digest = get_zone_digest(index);
   if (link.has_config_mismatch) {
     heartbeat.zone_hashes.assign(link.zone_hashes.begin(), link.zone_hashes.end());

@@ -24,7 +24,8 @@ void AreaMember::on_master_message(const Envelope& envelope, const StagedDecisio
 
 void AreaMember::on_master_message(const Envelope& envelope, const MasterHeartbeat& heartbeat, Timestamp now) {
   station_.clock_monitor.on_peer_report(get_clock_peer_index(envelope.sender),
-                                        heartbeat.is_clock_good ? heartbeat.inbound_delay : std::nullopt);
+                                        heartbeat.is_clock_good ? heartbeat.inbound_delay : std::nullopt,
+                                        heartbeat.holdover_error_us * 1us);
   frame_sender_.extend_streaming(std::min(heartbeat.stream_until, to_tick(now + area_.timing.stream_hold)));
   frame_sender_.on_heartbeat(get_master_index(area_, envelope.sender), heartbeat);
   refusal_reporter_.on_heartbeat(envelope, heartbeat);
@@ -130,7 +131,8 @@ void AreaMember::send_heartbeats(AlarmSet alarms, Timestamp now) {
       .dry_run = dry_run_executor_.get_result(),
       .deadlines = find_nondefault_deadlines(area_.timing),
       .key_ring_digest = station_.authenticator.get_key_ring_digest(),
-      .epoch_knowledge = authority_.get_epoch_knowledge()};
+      .epoch_knowledge = authority_.get_epoch_knowledge(),
+      .holdover_error_us = station_.clock_monitor.get_holdover_error_us()};
   std::array heartbeats{heartbeat, heartbeat};
   for (const NodeId master : area_.masters) {
     const std::size_t master_index = get_master_index(area_, master);

@@ -1,5 +1,8 @@
 #include "node/substation/far_end_monitor.hpp"
 
+#include "common/wire/endpoint.hpp"
+#include "protection/rule/alignment.hpp"
+
 namespace wabp {
 namespace {
 
@@ -7,36 +10,155 @@ constexpr Duration kSupervisionInterval = 1s;
 constexpr Duration kSupervisionRetryInterval = 5 * kHeartbeatInterval;
 /// Sixteen unanswered probes, which 20% loss in each direction causes once in ten million times.
 constexpr Duration kSupervisionTimeout = 5s;
+/// Under this margin, each heartbeat sends a probe, with a relayed copy. It lasts for 20 of them.
+constexpr Duration kRenewalMargin = 2ms;
+
+void send_with_relay(MessageSender& sender, NodeId destination, const Message& message, std::optional<NodeId> relay,
+                     Timestamp now) {
+  sender.send_message(destination, message, now);
+  if (relay) {
+    sender.relay_last_datagram(*relay, now);
+  }
+}
 
 }  // namespace
 
-FarEndMonitor::FarEndMonitor(const SubstationConfig& config) {
+FarEndMonitor::FarEndMonitor(const SubstationConfig& config, const ClockReading& start)
+    : drift_(start), is_60_hz_(config.frequency_hz > 55) {
   for (const ZoneConfig& zone : config.zones) {
-    for (const ZoneTerminal& breaker : zone.breakers) {
-      if (is_branch_zone(zone) && breaker.substation != config.id) {
-        silences_.try_emplace(breaker.substation);
+    for (const NodeId substation : is_branch_zone(zone) ? get_substations(zone.terminals) : SubstationSet{}) {
+      if (substation != config.id) {
+        add_branch(config, zone, substation);
       }
     }
   }
+  marked_records_.reserve(far_ends_.empty() ? 0 : config.terminals.size());
 }
 
-void FarEndMonitor::send_due_probes(MessageSender& sender, Timestamp now) {
-  for (auto& [far_end, silence] : silences_) {
-    silence += kHeartbeatInterval;
-    if (silence >= kSupervisionInterval && silence % kSupervisionRetryInterval == Duration{}) {
-      sender.send_message(far_end, StationProbe{}, now);
+void FarEndMonitor::add_branch(const SubstationConfig& config, const ZoneConfig& zone, NodeId far_substation) {
+  FarEnd& far_end = far_ends_[far_substation];
+  for (std::size_t index = 0; index < config.terminals.size(); ++index) {
+    if (std::ranges::count(zone.terminals, config.terminals[index].id, &ZoneTerminal::terminal) > 0) {
+      far_end.terminals.push_back({zone.id, index});
     }
+  }
+  const auto add_relay = [&](NodeId relay) {
+    if (relay != config.id && relay != far_substation && std::ranges::count(far_end.relays, relay) == 0) {
+      far_end.relays.push_back(relay);
+    }
+  };
+  if (const auto area = std::ranges::find(config.areas, zone.area, &AreaConfig::id); area != config.areas.end()) {
+    std::ranges::for_each(area->masters, add_relay);
+    std::for_each(area->witnesses.begin(), area->witnesses.end(), add_relay);
   }
 }
 
-void FarEndMonitor::on_probe(NodeId sender, const StationProbe& probe) {
-  if (const auto entry = silences_.find(sender); probe.is_answer && entry != silences_.end()) {
-    entry->second = {};
+std::span<const TerminalRecord> FarEndMonitor::mark_records(Tick tick, std::span<const TerminalRecord> records) {
+  tick_ = tick;
+  records_ = records;
+  marked_records_.clear();
+  for (const auto& [substation, far_end] : far_ends_) {
+    if (far_end.offset.get_margin(drift_.get_total()) > Duration{}) {
+      continue;
+    }
+    if (marked_records_.empty()) {
+      marked_records_.assign(records.begin(), records.end());
+    }
+    for (const LocalTerminal& terminal : far_end.terminals) {
+      if (auto& checkpoints = marked_records_[terminal.index].checkpoints; !checkpoints.empty()) {
+        checkpoints.front().voltage_angle = VoltageAngle::make_unproven(is_60_hz_);
+      }
+    }
+  }
+  return marked_records_.empty() ? records : marked_records_;
+}
+
+void FarEndMonitor::send_due_probes(MessageSender& sender, Timestamp now) {
+  for (auto& [substation, far_end] : far_ends_) {
+    far_end.silence += kHeartbeatInterval;
+    const bool is_supervision =
+        far_end.silence >= kSupervisionInterval && far_end.silence % kSupervisionRetryInterval == Duration{};
+    if (!is_supervision && far_end.offset.get_margin(drift_.get_total()) >= kRenewalMargin) {
+      continue;
+    }
+    ClockProbe probe{.drift_total = drift_.get_total()};
+    if (!is_supervision && !far_end.relays.empty()) {
+      probe.relay = far_end.relays[far_end.relayed_count++ % far_end.relays.size()];
+    }
+    send_with_relay(sender, substation, probe, probe.relay, now);
+  }
+}
+
+std::optional<BranchAngle> FarEndMonitor::find_angle(const FarEnd& far_end, Tick checkpoint_tick,
+                                                     std::optional<ZoneId> zone) const {
+  std::optional<BranchAngle> best;
+  const Tick latest_tick = get_checkpoint_tick(tick_);
+  if (records_.empty() || checkpoint_tick > latest_tick ||
+      checkpoint_tick <= latest_tick - kCheckpointInterval * int{kMaxCheckpoints}) {
+    return best;
+  }
+  const auto index = static_cast<std::size_t>((latest_tick - checkpoint_tick) / kCheckpointInterval);
+  for (const LocalTerminal& terminal : far_end.terminals) {
+    const auto& checkpoints = records_[terminal.index].checkpoints;
+    const VoltageAngle angle = index < checkpoints.size() ? checkpoints[index].voltage_angle : VoltageAngle{};
+    if (terminal.zone == zone.value_or(terminal.zone) && angle.is_known() &&
+        (!best || angle.get_tolerance() < best->angle.get_tolerance())) {
+      best = {terminal.zone, checkpoint_tick, angle};
+    }
+  }
+  return best;
+}
+
+void FarEndMonitor::on_probe(const Envelope& envelope, const ClockProbe& probe, MessageSender& sender,
+                             Timestamp now) const {
+  ClockAnswer answer{.probe = probe, .probe_delay = envelope.received_at - envelope.sent_at};
+  std::optional<NodeId> relay;
+  if (const auto entry = far_ends_.find(envelope.sender); entry != far_ends_.end()) {
+    // An idle receiver may not have computed the latest checkpoint yet.
+    answer.branch_angle = find_angle(entry->second, get_checkpoint_tick(tick_ - kCheckpointInterval / 2));
+    relay = std::ranges::count(entry->second.relays, probe.relay) > 0 ? probe.relay : std::nullopt;
+  }
+  send_with_relay(sender, envelope.sender, answer, relay, now);
+}
+
+void FarEndMonitor::on_answer(const Envelope& envelope, const ClockAnswer& answer) {
+  const auto entry = far_ends_.find(envelope.sender);
+  const Duration drift_total = answer.probe.drift_total;
+  // A larger total is from an earlier process.
+  if (entry == far_ends_.end() || drift_total < Duration{} || drift_total > drift_.get_total() ||
+      answer.probe_delay < -kMaxDatagramAge || answer.probe_delay > kMaxDatagramAge) {
+    return;
+  }
+  FarEnd& far_end = entry->second;
+  far_end.silence = answer.probe.relay ? far_end.silence : Duration{};
+  far_end.offset.add_round_trip({envelope.received_at - envelope.sent_at, answer.probe_delay}, drift_total);
+  const std::optional<BranchAngle>& remote = answer.branch_angle;
+  if (const auto local = remote ? find_angle(far_end, remote->checkpoint_tick, remote->zone) : std::nullopt) {
+    if (const std::optional<std::chrono::microseconds> error = bound_phase_offset(local->angle, remote->angle)) {
+      far_end.offset.add_phase_offset(*error, Duration{1s} / local->angle.get_frequency_hz(), drift_total);
+    }
   }
 }
 
 bool FarEndMonitor::has_unreachable_far_end() const {
-  return std::ranges::any_of(silences_, [](const auto& entry) { return entry.second >= kSupervisionTimeout; });
+  return std::ranges::any_of(far_ends_, [](const auto& entry) { return entry.second.silence >= kSupervisionTimeout; });
+}
+
+std::vector<SubstationSnapshot::OffsetMargin> FarEndMonitor::make_snapshot() const {
+  std::vector<SubstationSnapshot::OffsetMargin> margins;
+  margins.reserve(far_ends_.size());
+  for (const auto& [substation, far_end] : far_ends_) {
+    margins.push_back({substation, far_end.offset.get_margin(drift_.get_total())});
+  }
+  return margins;
+}
+
+void FarEndMonitor::restore_snapshot(std::span<const SubstationSnapshot::OffsetMargin> margins) {
+  for (const auto& [substation, margin] : margins) {
+    if (const auto entry = far_ends_.find(substation); entry != far_ends_.end()) {
+      entry->second.offset.restore_margin(margin, drift_.get_total());
+    }
+  }
 }
 
 }  // namespace wabp

@@ -30,12 +30,12 @@ struct StationServices {
   StationMonitor monitor;
   PersistenceInterlock interlock;
   FarEndExchange far_ends;
+  FarEndMonitor far_end_monitor;
   DeadStationExchange dead_stations;
   CoreReporter core_reporter;
   RecordHistory history;
   DisturbanceRecorder recorder{config, log};
   UrgencyDetector urgency_detector{config};
-  FarEndMonitor far_end_monitor{config};
   TripInputMonitor trip_inputs{config};
   LockoutMonitor lockouts{config, breaker_driver};
   /// In the order of SubstationConfig::areas.

@@ -22,6 +22,7 @@ Substation::Substation(const SubstationConfig& config, const KeyRing& keys, Tran
                .monitor = StationMonitor(config),
                .interlock = PersistenceInterlock(config),
                .far_ends = FarEndExchange(config),
+               .far_end_monitor = FarEndMonitor(config, start),
                .dead_stations = DeadStationExchange(config, station_.endpoint, start.time),
                .core_reporter = CoreReporter(config),
                .history = RecordHistory(config.terminals.size())},
@@ -39,7 +40,9 @@ Substation::Substation(const SubstationConfig& config, const KeyRing& keys, Tran
 
 void Substation::update_clock(const ClockReading& clock) {
   now_ = clock.time;
-  if (station_.clock_monitor.detect_fault(clock)) {
+  const bool has_clock_fault = station_.clock_monitor.detect_fault(clock);
+  station_.far_end_monitor.add_clock_reading(clock, has_clock_fault ? station_.clock_monitor.get_last_step() : 0ns);
+  if (has_clock_fault) {
     station_.endpoint.on_clock_step(station_.clock_monitor.get_last_step());
     station_.far_ends.discard_records();
     station_.dead_stations.on_clock_fault(now_);
@@ -75,10 +78,13 @@ bool Substation::on_message(const Envelope& envelope, AreaMember* master_area, c
     return is_expected;
   } else if constexpr (std::is_same_v<T, FarEndRequest>) {
     return station_.far_ends.on_request(envelope.sender, message);
+  } else if constexpr (std::is_same_v<T, ClockProbe>) {
+    station_.far_end_monitor.on_probe(envelope, message, station_.endpoint, now_);
+    return true;
+  } else if constexpr (std::is_same_v<T, ClockAnswer>) {
+    station_.far_end_monitor.on_answer(envelope, message);
+    return true;
   } else if constexpr (requires { station_.dead_stations.on_message(envelope, message, now_); }) {
-    if constexpr (std::is_same_v<T, StationProbe>) {
-      station_.far_end_monitor.on_probe(envelope.sender, message);
-    }
     return station_.dead_stations.on_message(envelope, message, now_);
   } else if constexpr (std::is_same_v<T, RelayRequest>) {
     return std::ranges::any_of(members_, [&](const auto& member) {
@@ -104,7 +110,8 @@ bool Substation::relay_datagram(NodeId sender, const AreaConfig& area, ByteSpan 
   const std::optional<DatagramHeader> header = decode_header(datagram);
   if (!header || header->sender != sender || header->receiver == station_.config.id ||
       !is_served(area, header->receiver) ||
-      !(is_master(area, sender) || (is_served(area, sender) && datagram[kHeaderSize] == FarEndRecord::kTypeCode))) {
+      !(is_master(area, sender) || (is_served(area, sender) && (datagram[kHeaderSize] == FarEndRecord::kTypeCode ||
+                                                                is_clock_message(datagram[kHeaderSize]))))) {
     return false;
   }
   transport_.send_datagram(header->receiver, datagram, TrafficClass::urgent);
@@ -192,7 +199,8 @@ std::span<const TerminalRecord> Substation::monitor_measurement(const Measuremen
     station_.monitor.reset_state();
   }
   last_recorded_tick_ = measurement.tick;
-  const auto records = station_.monitor.process_measurement(measurement, is_clock_good);
+  const auto records = station_.far_end_monitor.mark_records(
+      measurement.tick, station_.monitor.process_measurement(measurement, is_clock_good));
   station_.interlock.add_tick(station_.monitor.get_completed(measurement), records, station_.monitor);
   return records;
 }
@@ -262,6 +270,7 @@ bool Substation::is_replaceable() const {
 
 SubstationSnapshot Substation::make_snapshot(std::vector<PackedMeasurement> measurements) {
   SubstationSnapshot snapshot{.is_clock_good = station_.clock_monitor.is_good(),
+                              .offset_margins = station_.far_end_monitor.make_snapshot(),
                               .layout = get_layout(station_.config),
                               .measurements = std::move(measurements)};
   for (const auto& member : members_) {
@@ -278,6 +287,7 @@ SubstationSnapshot Substation::make_snapshot(std::vector<PackedMeasurement> meas
 
 void Substation::restore_snapshot(const SubstationSnapshot& snapshot) {
   station_.monitor.skip_startup();
+  station_.far_end_monitor.restore_snapshot(snapshot.offset_margins);
   if (snapshot.is_clock_good) {
     station_.clock_monitor.trust_clock();
   }

@@ -24,7 +24,14 @@ struct SubstationSnapshot {
     std::vector<TerminalRecord> records;
   };
 
+  struct OffsetMargin {
+    NodeId far_end{};
+    /// See OffsetBound::get_margin().
+    Duration margin{};
+  };
+
   bool is_clock_good = false;
+  std::vector<OffsetMargin> offset_margins;
   std::vector<AreaState> areas;
   std::vector<SignedOrder> orders;
   /// Of `measurements` and `records`.

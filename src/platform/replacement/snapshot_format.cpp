@@ -7,7 +7,7 @@
 namespace wabp {
 namespace {
 
-constexpr std::uint8_t kSnapshotVersion = 4;
+constexpr std::uint8_t kSnapshotVersion = 5;
 
 }  // namespace
 

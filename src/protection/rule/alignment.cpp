@@ -11,7 +11,7 @@ using std::chrono::milliseconds;
 
 /// Two clocks that drift apart by 5,000 ppm each.
 constexpr microseconds kMaxDriftPerTick = 10us;
-/// Clock supervision distrusts a clock before two ends are a cycle apart.
+/// The ends of a branch prove that they are under a cycle apart; see VoltageAngle::make_unproven().
 constexpr microseconds kUnverifiedMisalignment = 16ms;
 /// For a branch within a substation, whose records do not hold the frequency.
 constexpr int kMaxFrequencyHz = 60;
@@ -61,6 +61,13 @@ int to_angle(microseconds time, int frequency_hz) {
   return static_cast<int>(time * frequency_hz * kAngleUnitsPerTurn / 1s);
 }
 
+AngleRange compare_angles(VoltageAngle left, VoltageAngle right) {
+  const int difference = std::abs(left.get_angle() - right.get_angle());
+  const int distance = std::min(difference, kAngleUnitsPerTurn - difference);
+  const int tolerance = std::min(left.get_tolerance() + right.get_tolerance(), kMaxAngleTolerance);
+  return {distance - tolerance, distance + tolerance};
+}
+
 std::optional<AngleRange> compare_voltages(ZoneRecords records, std::size_t index) {
   AngleRange range;
   for (std::size_t first = 0; first < records.size(); ++first) {
@@ -69,11 +76,8 @@ std::optional<AngleRange> compare_voltages(ZoneRecords records, std::size_t inde
       return std::nullopt;
     }
     for (const TerminalRecord* other : records.first(first)) {
-      const VoltageAngle right = other->checkpoints[index].voltage_angle;
-      const int difference = std::abs(left.get_angle() - right.get_angle());
-      const int distance = std::min(difference, kAngleUnitsPerTurn - difference);
-      const int tolerance = std::min(left.get_tolerance() + right.get_tolerance(), kMaxAngleTolerance);
-      range = {std::max(range.lower, distance - tolerance), std::max(range.upper, distance + tolerance)};
+      const AngleRange pair = compare_angles(left, other->checkpoints[index].voltage_angle);
+      range = {std::max(range.lower, pair.lower), std::max(range.upper, pair.upper)};
     }
   }
   return range;
@@ -151,6 +155,11 @@ bool is_checkpoint_misaligned(ZoneRecords records, std::size_t index, int freque
 }
 
 bool has_misaligned_checkpoint(ZoneRecords records, int frequency_hz) {
+  if (std::ranges::any_of(records, [](const TerminalRecord* record) {
+        return !record->checkpoints.empty() && record->checkpoints.front().voltage_angle.is_unproven();
+      })) {
+    return true;
+  }
   for (std::size_t index = 0; index < count_checkpoints(records); ++index) {
     if (is_checkpoint_misaligned(records, index, frequency_hz)) {
       return true;
@@ -273,6 +282,13 @@ bool fits_healthy_branch(const BranchCurrents& currents, Allowance whole, Allowa
 bool is_misaligned(ZoneRecords records) {
   const std::optional<int> frequency_hz = find_frequency_hz(records);
   return frequency_hz && has_misaligned_checkpoint(records, *frequency_hz);
+}
+
+std::optional<microseconds> bound_phase_offset(VoltageAngle local, VoltageAngle remote) {
+  const int angle = compare_angles(local, remote).upper;
+  return local.is_known() && remote.is_known() && angle <= kAngleUnitsPerTurn / 4
+             ? std::optional(to_time(angle, local.get_frequency_hz()))
+             : std::nullopt;
 }
 
 microseconds bound_unit_skew(ZoneRecords records) {

@@ -13,8 +13,12 @@ namespace wabp {
 /// The differential elements must be secure for this time difference between the ends' records.
 inline constexpr std::chrono::microseconds kMaxMisalignment = 600us;
 
-/// Returns whether a checkpoint shows a healthy branch whose ends are more than kMaxMisalignment apart.
+/// Returns whether a checkpoint shows a healthy branch whose ends are more than kMaxMisalignment apart, or an end
+/// has no proof that they are under a cycle apart.
 bool is_misaligned(ZoneRecords records);
+
+/// Returns how far two ends' clocks can be from whole cycles apart, if their angles show under a quarter of one.
+std::optional<std::chrono::microseconds> bound_phase_offset(VoltageAngle local, VoltageAngle remote);
 
 /// Returns the largest TerminalRecord::unit_skew.
 std::chrono::microseconds bound_unit_skew(ZoneRecords records);

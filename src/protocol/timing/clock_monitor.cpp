@@ -12,7 +12,7 @@ constexpr Duration kComparisonInterval = 10ms;
 constexpr Duration kMaxUnnoticedStep = 50us;
 /// After this time no delay minimum or report from before a step remains.
 constexpr Duration kSettlingTime = 700ms;
-/// Asymmetry can make a correction look like an error, and a time daemon undoes a wrong step within this time.
+/// Asymmetry can make a correction look like an error, and a time daemon undoes a wrong step or slew within this time.
 constexpr Duration kWrongStepTimeout = 60s;
 /// Lets a replacement hear every peer, despite lost heartbeats, before the first few can outvote its predecessor.
 constexpr Duration kFirstReportsTimeout = 200ms;
@@ -134,9 +134,10 @@ void ClockMonitor::on_stale_heartbeat(Duration age) {
   }
 }
 
-void ClockMonitor::on_peer_report(std::size_t peer_index, std::optional<Duration> outbound_delay) {
+void ClockMonitor::on_peer_report(std::size_t peer_index, std::optional<Duration> outbound_delay,
+                                  Duration holdover_error) {
   PeerClock& peer = peers_[peer_index];
-  peer.on_report(outbound_delay, last_reading_.monotonic);
+  peer.on_report(outbound_delay, get_holdover_error() + holdover_error, last_reading_.monotonic);
   if (is_good_) {
     peer.update_baseline(offset_tolerance_);
   } else if (net_step_ == Duration{} && last_reading_.monotonic >= earliest_recovery_) {
@@ -222,15 +223,17 @@ bool ClockMonitor::accept_steps(std::size_t report_count) {
 }
 
 bool ClockMonitor::accept_drift(std::size_t report_count) {
-  if (2 * count_reports([this](const PeerClock& peer) { return peer.has_drifted(offset_tolerance_); }) <=
-      report_count) {
-    return true;
-  }
-  if (is_holder_missing_) {
+  const Duration now = last_reading_.monotonic;
+  if (2 * count_reports([this](const PeerClock& peer) { return peer.has_drifted(offset_tolerance_); }) > report_count) {
+    // The baselines may be those of a wrong clock, which the drift has corrected.
+    if (!is_holder_missing_ && now < last_drift_acceptance_ + kWrongStepTimeout) {
+      return false;
+    }
     add_unconfirmed_change(find_majority_offset(&PeerClock::get_drift));
     reset_drifted_baselines();
   }
-  return is_holder_missing_;
+  last_drift_acceptance_ = now;
+  return true;
 }
 
 void ClockMonitor::add_unconfirmed_change(Duration change) {

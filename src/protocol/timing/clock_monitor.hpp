@@ -51,6 +51,7 @@ class ClockMonitor {
   ClockUncertainty get_uncertainty() const { return uncertainty_; }
   /// Returns how far the clock may have drifted, either way, while the kernel was not synchronized.
   Duration get_holdover_error() const;
+  std::uint16_t get_holdover_error_us() const { return static_cast<std::uint16_t>(get_holdover_error() / 1us); }
   void raise_alarms(AlarmSet& alarms) const;
 
   void on_datagram(std::size_t peer_index, const Envelope& envelope) {
@@ -59,8 +60,9 @@ class ClockMonitor {
   /// `age` is the receive time minus the send time of a datagram that was dropped for its age: at a substation, a
   /// heartbeat from a good clock, and at a master, any of a substation.
   void on_stale_heartbeat(Duration age);
-  /// `outbound_delay` is the peer's get_inbound_delay(), or nullopt if the peer is no reference.
-  void on_peer_report(std::size_t peer_index, std::optional<Duration> outbound_delay);
+  /// `outbound_delay` is the peer's get_inbound_delay(), or nullopt if the peer is no reference. `holdover_error` is
+  /// its get_holdover_error().
+  void on_peer_report(std::size_t peer_index, std::optional<Duration> outbound_delay, Duration holdover_error = {});
   std::optional<Duration> get_inbound_delay(std::size_t peer_index) const {
     return peers_[peer_index].get_inbound_delay();
   }
@@ -117,6 +119,8 @@ class ClockMonitor {
   Duration next_comparison_{};
   Duration earliest_recovery_{};
   Duration unconfirmed_until_{};
+  /// When accept_drift() last returned true.
+  Duration last_drift_acceptance_{};
   /// Until this time, a step may correct an error that the clock had at the start.
   Duration starting_until_;
   /// When the peers' offset was last within `offset_tolerance_`, and the kernel's error within `error_bound_`.

@@ -19,9 +19,10 @@ std::optional<Duration> PeerClock::get_inbound_delay() const {
   return minimum == Duration::max() ? std::nullopt : std::optional(minimum);
 }
 
-void PeerClock::on_report(std::optional<Duration> outbound_delay, Duration now) {
+void PeerClock::on_report(std::optional<Duration> outbound_delay, Duration holdover_error, Duration now) {
   const std::optional<Duration> inbound_delay = get_inbound_delay();
   reported_at_ = now;
+  holdover_error_ = holdover_error;
   previous_delays_ = delays_;
   delays_ = inbound_delay && outbound_delay ? std::optional(PathDelays{*inbound_delay, *outbound_delay}) : std::nullopt;
 }
@@ -58,13 +59,14 @@ Duration PeerClock::get_offset_limit(Duration error_bound, bool allows_queueing)
   const Duration queueing = allows_queueing ? round_trip - std::min(round_trip, least_round_trip_) : Duration{};
   // After a step of the peer's clock, minima from before and after it add up to less than any round trip.
   const Duration true_round_trip = std::max(round_trip, least_round_trip_ == Duration::max() ? 0ns : least_round_trip_);
-  return std::min(true_round_trip / 2 + 2 * error_bound, (kMaxRouteAsymmetry + queueing) / 2);
+  return std::min(true_round_trip / 2 + 2 * error_bound + holdover_error_, (kMaxRouteAsymmetry + queueing) / 2);
 }
 
 bool PeerClock::has_drifted(Duration tolerance) const {
   const int sign = get_offset() > Duration{} ? 1 : -1;
-  return baseline_report_count_ > 0 && std::min({sign * get_offset(), sign * (delays_->inbound - baseline_.inbound),
-                                                 sign * (baseline_.outbound - delays_->outbound)}) > tolerance;
+  return baseline_report_count_ > 0 &&
+         std::min({sign * get_offset(), sign * (delays_->inbound - baseline_.inbound),
+                   sign * (baseline_.outbound - delays_->outbound)}) > tolerance + holdover_error_;
 }
 
 bool PeerClock::is_correction(Duration step) const {

@@ -8,8 +8,7 @@
 
 namespace wabp {
 
-/// The two directions of a route differ by less than this without queues. Two clocks that are each within half of it
-/// are not a cycle apart, which a line's own measurements could not show.
+/// The two directions of a route differ by less than this without queues.
 inline constexpr Duration kMaxRouteAsymmetry = 8ms;
 
 /// The least receive time minus send time of recent datagrams from and to a peer.
@@ -32,7 +31,8 @@ class PeerClock {
   void rotate_minima();
   std::optional<Duration> get_inbound_delay() const;
 
-  void on_report(std::optional<Duration> outbound_delay, Duration now);
+  /// `holdover_error` is the sum of what holdover allows both clocks.
+  void on_report(std::optional<Duration> outbound_delay, Duration holdover_error, Duration now);
   /// Takes the latest report as one of a good clock. Delays within `tolerance` count as those of the same route.
   void update_baseline(Duration tolerance);
   /// Takes a delay that has just fallen by over `tolerance`, faster than any drift, as that of a new route.
@@ -45,9 +45,11 @@ class PeerClock {
   /// Returns the change of get_offset() since the baseline.
   Duration get_drift() const { return baseline_report_count_ > 0 ? get_offset() - baseline_.get_offset() : Duration{}; }
   /// Returns the largest magnitude of get_offset() that queues and asymmetry can cause if both clocks are within
-  /// `error_bound`. With `allows_queueing` false, the round trip counts as the least of the route.
+  /// `error_bound` and their holdover errors. With `allows_queueing` false, the round trip counts as the least of the
+  /// route.
   Duration get_offset_limit(Duration error_bound, bool allows_queueing) const;
-  /// Returns whether one delay has fallen and the other risen by over `tolerance`, which no queue can cause.
+  /// Returns whether one delay has fallen and the other risen by over `tolerance` and the holdover errors, which no
+  /// queue can cause.
   bool has_drifted(Duration tolerance) const;
   /// Returns whether `step` has brought the offset nearer to zero or to its baseline.
   bool is_correction(Duration step) const;
@@ -60,6 +62,7 @@ class PeerClock {
   std::optional<PathDelays> delays_;
   std::optional<PathDelays> previous_delays_;
   Duration reported_at_{};
+  Duration holdover_error_{};
   Duration least_round_trip_ = Duration::max();
   /// The delays of the present route with a good clock, and the number of reports since it was chosen.
   PathDelays baseline_;

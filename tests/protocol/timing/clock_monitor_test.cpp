@@ -30,7 +30,7 @@ class ClockMonitorTest : public testing::Test {
                               {.sent_at = node_time, .received_at = Timestamp{true_time + draw_delay() + queue_delay}});
         node.on_datagram(
             0, {.sent_at = Timestamp{true_time}, .received_at = node_time + draw_delay() + inbound_queue_delay});
-        node.on_peer_report(0, reference.get_inbound_delay(0));
+        node.on_peer_report(0, reference.get_inbound_delay(0), reference_holdover_error);
       }
     }
     return fault_count;
@@ -55,6 +55,7 @@ class ClockMonitorTest : public testing::Test {
   Duration inbound_queue_delay{};
   Duration jitter{};
   Duration max_error{};
+  Duration reference_holdover_error{};
   std::mt19937_64 generator{1};
   bool is_synchronized = true;
   ClockMonitor node{AreaConfig{}, 1, read_node_clock(), ClockRole::master};
@@ -307,6 +308,56 @@ TEST_F(ClockMonitorTest, StaysGoodForAMinuteOfHoldoverWithAnAlarmAndAGrowingErro
   EXPECT_GT(node.get_uncertainty().ahead, 0.7ms);
   run_for(5100ms);
   EXPECT_EQ(node.get_uncertainty().ahead, 0ms);
+}
+
+TEST_F(ClockMonitorTest, ThePermittedDriftEndsNoHoldoverOnAnyPath) {
+  for (const Duration delay : {100us, 4000us}) {
+    for (const ClockRole role : {ClockRole::master, ClockRole::substation}) {
+      path_delay = delay;
+      drift = {};
+      is_synchronized = true;
+      restart_node(role);
+      run_for(2s);
+      is_synchronized = false;
+      EXPECT_EQ(run_for(59s, 15ns), 0);
+      EXPECT_TRUE(has_alarm(Alarm::clock_holdover));
+    }
+  }
+}
+
+TEST_F(ClockMonitorTest, DetectsADriftThatHoldoverDoesNotPermit) {
+  run_for(2s);
+  is_synchronized = false;
+  EXPECT_EQ(run_for(10s, 100ns), 1);
+}
+
+TEST_F(ClockMonitorTest, ARightClockStaysTrustedWhileItsPeerDriftsInHoldover) {
+  path_delay = 100us;
+  for (const ClockRole role : {ClockRole::master, ClockRole::substation}) {
+    drift = reference_holdover_error = {};
+    restart_node(role);
+    run_for(2s);
+    for (int second = 0; second < 59; ++second) {
+      reference_holdover_error += 15us;
+      ASSERT_EQ(run_for(1s, -15ns), 0);
+    }
+    EXPECT_TRUE(node.is_good());
+  }
+}
+
+TEST_F(ClockMonitorTest, TrustsASlewThatCorrectedAHiddenErrorWithinAMinuteAndStillSuspectsIt) {
+  inbound_queue_delay = 2ms;
+  drift = -1ms;
+  restart_node(ClockRole::master);
+  run_for(2s);
+  ASSERT_TRUE(node.is_good());
+  run_for(1s, 1us);
+  run_for(55s);
+  EXPECT_FALSE(node.is_good());
+  run_for(5s);
+  EXPECT_TRUE(node.is_good());
+  EXPECT_GE(node.get_uncertainty().ahead, 1ms);
+  EXPECT_EQ(run_for(120s), 0);
 }
 
 TEST_F(ClockMonitorTest, ABriefSynchronizationDoesNotRenewTheHoldover) {

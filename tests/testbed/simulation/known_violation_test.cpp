@@ -11,8 +11,18 @@ namespace {
 TEST(KnownViolations, OneCoreBusHasNoRefusalLongAfterTheTripOfItsLine) {
   const CampaignRun run = execute_campaign_run(
       {.failure_class = FailureClass::backup_duty, .area_sizes = std::array{5, 8}, .one_core_percent = 100}, 850195);
+  std::vector<std::string> failures = run.failures;
+  // The bug depends on the events' phase in the 50 ms after which ticks and cycles repeat.
+  Scenario scenario = parse_scenario(run.scenario_text, "backup_duty.toml");
+  const Plan plan = make_plan(scenario);
+  for (int step = 1; step < 10; ++step) {
+    std::ranges::for_each(scenario.events, [](ScenarioEvent& event) { event.at += 5ms; });
+    scenario.duration += 5ms;
+    std::ranges::copy(format_violations(check_run(simulate_scenario(scenario, plan).record, {})),
+                      std::back_inserter(failures));
+  }
   EXPECT_THAT(
-      run.failures,
+      failures,
       has_known_bug("a one-core bus can be refused for 0.4 s after the trip of its line", testing::IsEmpty(),
                     testing::Each(testing::MatchesRegex("P4: area0-[a-z]+ refused bus s0001 138kV \\(stage 1, start "
                                                         "6[0-9]{3} ms\\), although nothing disturbed the grid"))));
