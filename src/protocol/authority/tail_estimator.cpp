@@ -7,7 +7,6 @@
 namespace wabp {
 namespace {
 
-constexpr Duration kEpisodeLength = 50ms;
 constexpr Duration kEpisodeLifetime = 1s;
 constexpr std::chrono::duration<double> kTailHalfLife = 60s;
 
@@ -29,10 +28,10 @@ void TailEstimator::add_sample(Duration value, Timestamp now) {
   tail_ = std::max(tail_, std::ranges::min(episodes_, {}, &Episode::peak).peak);
 }
 
-void TailEstimator::apply_decay(Timestamp now) {
+void TailEstimator::apply_decay(Timestamp now, Duration max_tail) {
   // The limits exclude a step of the clock.
   const Duration elapsed = std::clamp(now - std::exchange(decayed_at_, now), Duration{}, kEpisodeLifetime);
-  tail_ = std::chrono::duration_cast<Duration>(tail_ * std::exp2(-elapsed / kTailHalfLife));
+  tail_ = std::chrono::duration_cast<Duration>(std::min(tail_, max_tail) * std::exp2(-elapsed / kTailHalfLife));
 }
 
 }  // namespace wabp

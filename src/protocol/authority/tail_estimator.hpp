@@ -10,10 +10,12 @@ namespace wabp {
 /// each minute. Rarer episodes are failures, which call for a fast handover; see journal/adaptive-leases.md.
 class TailEstimator {
  public:
-  /// Samples within 50 ms after an episode's largest belong to that episode.
+  /// Samples within this time after an episode's largest belong to that episode.
+  static constexpr Duration kEpisodeLength = 50ms;
+
   void add_sample(Duration value, Timestamp now);
-  /// Call it at least once a second.
-  void apply_decay(Timestamp now);
+  /// Call it at least once a second. The decay starts from at most `max_tail`.
+  void apply_decay(Timestamp now, Duration max_tail = Duration::max());
   Duration get_tail() const { return tail_; }
 
  private:

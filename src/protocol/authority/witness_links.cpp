@@ -1,16 +1,23 @@
 #include "protocol/authority/witness_links.hpp"
 
+#include "protocol/authority/tail_estimator.hpp"
+
 namespace wabp {
 namespace {
 
 constexpr Duration kAnswerTimeout = 25ms;
 constexpr Duration kMaxRequestAge = 2 * kMaxWitnessDelay;
+/// A spike shows for twice its height: while its late answers arrive, and while its rise decays. A higher one would
+/// fill several episodes, and is a failure that no lease outlasts.
+constexpr Duration kMaxRise = TailEstimator::kEpisodeLength / 2;
 
 void add_round_trip(WitnessLink& link, Duration round_trip, Timestamp now) {
   auto& round_trips = link.round_trips;
   if (round_trips.size() == round_trips.capacity()) {
-    link.rise_until =
-        std::max(link.rise_until, now + round_trip - *std::min_element(round_trips.begin(), round_trips.end()));
+    if (const Duration rise = round_trip - *std::min_element(round_trips.begin(), round_trips.end());
+        rise <= kMaxRise) {
+      link.rise_until = std::max(link.rise_until, now + rise);
+    }
     round_trips.erase(round_trips.begin());
   }
   round_trips.push_back(round_trip);

@@ -63,6 +63,37 @@ TEST_F(DelaySpike, CrashAfterTwoSpikesIsOnTime) {
   EXPECT_TRUE(run_crash());
 }
 
+TEST_F(DelaySpike, OneSpikeOfAnyHeightAndLengthLeavesTheLeaseShort) {
+  for (const bool is_inbound : {true, false}) {
+    for (const Duration height : {20ms, 40ms, 160ms, 250ms, 800ms}) {
+      for (const Duration length : {5ms, 300ms}) {
+        const NodeIndexes masters{kPrimary, kSecondary};
+        area.set_paths(is_inbound ? witnesses : masters, is_inbound ? masters : witnesses,
+                       {kNormalPath.delay + height});
+        area.run_for(length);
+        area.set_both_directions(witnesses, masters, kNormalPath);
+        area.run_for(2500ms);
+        ASSERT_EQ(get_lease().grant_margin, 3ms) << to_milliseconds(height) << " ms for " << to_milliseconds(length);
+      }
+    }
+  }
+  EXPECT_TRUE(run_crash());
+}
+
+TEST_F(DelaySpike, LongStallsLengthenTheLeaseForUnderThreeMinutes) {
+  for (int round = 0; round < 5; ++round) {
+    area.pause_node(kSecondary, 150ms);
+    area.run_for(250ms);
+  }
+  area.run_for(1s);
+  ASSERT_TRUE(area.get_master(kPrimary).request_handover(area.get_time()));
+  area.run_for(1s);
+  ASSERT_FALSE(get_lease().is_host_loss_on_time);
+  area.run_for(170s);
+  EXPECT_TRUE(get_lease().is_host_loss_on_time);
+  EXPECT_TRUE(run_crash());
+}
+
 TEST_F(DelaySpike, StatusPredictsWhetherAHostLossIsOnTime) {
   EXPECT_EQ(get_lease().grant_margin, 3ms);
   EXPECT_TRUE(get_lease().is_host_loss_on_time);
