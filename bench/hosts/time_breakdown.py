@@ -55,9 +55,15 @@ def print_table(header: Sequence[str], rows: Iterable[Sequence[object]]) -> None
     print()
 
 
+def count_misses(faults: Sequence[Json]) -> int:
+    return sum(fault["outcome"] not in ("on_time", "cleared_by_main") for fault in faults)
+
+
 def format_misses(faults: Sequence[Json]) -> str:
-    miss_count = sum(fault["outcome"] != "on_time" for fault in faults)
-    return f"{miss_count} of {len(faults)}, {100 * miss_count / len(faults):.2f}%" if faults else ""
+    """A fault that main protection cleared within the trip delay needed no trip."""
+    due_count = sum(fault["outcome"] != "cleared_by_main" for fault in faults)
+    miss_count = count_misses(faults)
+    return f"{miss_count} of {due_count}, {100 * miss_count / due_count:.2f}%" if due_count else ""
 
 
 def find_interrupted_faults(report: Json) -> list[Json]:
@@ -97,7 +103,7 @@ def make_run_row(path: Path, report: Json) -> list[object]:
 
 def print_phases(faults: Sequence[Json]) -> None:
     timely = [fault for fault in faults if fault["outcome"] == "on_time" and fault["master_latency_us"] is not None]
-    misses = [math.inf] * sum(fault["outcome"] != "on_time" for fault in faults)
+    misses = [math.inf] * count_misses(faults)
     rows = [(name, format_percentiles(map(get_floor, timely), (50,)), format_percentiles(map(get_time, timely)),
              format_percentiles(get_time(fault) - get_floor(fault) for fault in timely))
             for name, (get_time, get_floor) in PHASES.items()]

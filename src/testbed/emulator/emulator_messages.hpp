@@ -39,6 +39,7 @@ struct ActivityReport {
 struct TriggerFiring {
   std::uint32_t trigger_id = 0;
   Timestamp at;
+  TriggerOutcome outcome = TriggerOutcome::fired;
 };
 
 struct EmulatorSummary {

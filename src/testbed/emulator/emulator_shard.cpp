@@ -248,14 +248,16 @@ void EmulatorShard::schedule_delivery(const SentDatagram& datagram, Transmission
 void EmulatorShard::check_triggers(NodeId source, const ReceivedDatagram& datagram) {
   detectors_.remove_if([&](DecisionDetector& detector) {
     const DecisionTrigger& trigger = detector.get_trigger();
-    if (trigger.master != source || !detector.observe_datagram(datagram.bytes)) {
+    const TriggerOutcome outcome =
+        trigger.master == source ? detector.observe_datagram(datagram.bytes) : TriggerOutcome::waiting;
+    if (outcome == TriggerOutcome::waiting) {
       return false;
     }
-    if (std::optional<NetworkChange> cut = trigger.cut) {
+    if (std::optional<NetworkChange> cut = trigger.cut; cut && outcome == TriggerOutcome::fired) {
       cut->from = datagram.received_at;
       network_.add_change(*cut);
     }
-    reports_.emplace_back(TriggerFiring{trigger.id, datagram.received_at});
+    reports_.emplace_back(TriggerFiring{trigger.id, datagram.received_at, outcome});
     return true;
   });
 }

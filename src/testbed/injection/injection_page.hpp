@@ -16,9 +16,9 @@ inline constexpr const char* kUndoDirectoryVariable = "WABP_INJECTION_UNDO_DIREC
 
 /// Carries a DecisionTrigger with the effect `kill` or `pause` into a master, and its firing back.
 struct TriggerSlot {
-  enum class State : std::uint8_t { idle, armed, fired };
+  enum class State : std::uint8_t { idle, armed, fired, not_holder };
 
-  /// The launcher writes the next six fields before `armed`; the node writes the others before `fired`.
+  /// The launcher writes the next seven fields before `armed`; the node writes the others before it ends that state.
   std::atomic<State> state{State::idle};
   NodeId master{};
   Tick earliest_window_start;
@@ -26,6 +26,7 @@ struct TriggerSlot {
   std::uint32_t sent_count = 0;
   TriggerEffect effect = TriggerEffect::kill;
   FailureScope scope = FailureScope::process;
+  bool requires_authority = false;
 
   /// True time.
   Timestamp fired_at;

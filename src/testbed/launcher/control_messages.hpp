@@ -7,7 +7,7 @@
 
 namespace wabp {
 
-inline constexpr std::uint32_t kControlProtocolVersion = 3;
+inline constexpr std::uint32_t kControlProtocolVersion = 4;
 /// A larger error of a host's clock would consume the witnesses' grant margin.
 inline constexpr Duration kMaxClockError = 2ms;
 

@@ -193,7 +193,7 @@ class Coordinator final : Testbed {
       activities_[activity->area][activity->first_source] = activity->activity;
     } else if (const auto* firing = std::get_if<TriggerFiring>(&report); firing != nullptr && executor_) {
       action_time_ = firing->at;
-      executor_->fire_trigger(firing->trigger_id, firing->at);
+      executor_->end_trigger(firing->trigger_id, firing->outcome, firing->at);
     } else if (const auto* delivery = std::get_if<CommandDelivery>(&report)) {
       command_deliveries_.push_back(*delivery);
     }

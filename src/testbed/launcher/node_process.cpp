@@ -148,17 +148,21 @@ void NodeProcess::publish_first_trigger() {
     slot.sent_count = triggers_.front().sent_count;
     slot.effect = triggers_.front().effect;
     slot.scope = triggers_.front().scope;
+    slot.requires_authority = triggers_.front().requires_authority;
   }
   slot.state = triggers_.empty() ? TriggerSlot::State::idle : TriggerSlot::State::armed;
 }
 
 std::optional<FiredTrigger> NodeProcess::poll_trigger() {
   const TriggerSlot& slot = page_.trigger;
-  if (slot.state != TriggerSlot::State::fired) {
+  const TriggerSlot::State state = slot.state;
+  const bool has_fired = state == TriggerSlot::State::fired;
+  if (!has_fired && state != TriggerSlot::State::not_holder) {
     return std::nullopt;
   }
-  FiredTrigger fired{.firing = {triggers_.front().id, slot.fired_at}};
-  if (slot.effect == TriggerEffect::kill) {
+  FiredTrigger fired{
+      .firing = {triggers_.front().id, slot.fired_at, has_fired ? TriggerOutcome::fired : TriggerOutcome::not_holder}};
+  if (has_fired && slot.effect == TriggerEffect::kill) {
     fired.unsent_datagram = {
         node_.id, slot.fired_at, {slot.datagram.begin(), slot.datagram.begin() + slot.datagram_size}};
     kill_daemon();

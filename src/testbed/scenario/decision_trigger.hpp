@@ -30,9 +30,15 @@ struct DecisionTrigger {
   /// firing time, before transmitting the datagram. The executor adds it again, which has no further effect.
   std::optional<NetworkChange> cut;
   FailureScope scope = FailureScope::process;
+  /// The event is for the holder, so the trigger ends without an effect once `master` shows that it is not.
+  bool requires_authority = false;
 };
 BOOST_DESCRIBE_STRUCT(DecisionTrigger, (),
-                      (id, master, earliest_window_start, latest_window_start, sent_count, effect, cut, scope))
+                      (id, master, earliest_window_start, latest_window_start, sent_count, effect, cut, scope,
+                       requires_authority))
+
+enum class TriggerOutcome : std::uint8_t { waiting, fired, not_holder };
+BOOST_DESCRIBE_ENUM(TriggerOutcome, waiting, fired, not_holder)
 
 /// Finds the datagram at which a trigger fires.
 class DecisionDetector {
@@ -41,11 +47,11 @@ class DecisionDetector {
 
   const DecisionTrigger& get_trigger() const { return trigger_; }
 
-  /// Takes each datagram that the watched master sends. Returns true if the trigger fires just before `datagram`.
-  bool observe_datagram(ByteSpan datagram);
+  /// Takes each datagram that the watched master sends. A trigger fires just before `datagram`.
+  TriggerOutcome observe_datagram(ByteSpan datagram);
 
  private:
-  bool has_new_decision(ByteSpan datagram) const;
+  TriggerOutcome classify_datagram(ByteSpan datagram) const;
 
   DecisionTrigger trigger_;
   std::uint32_t observed_count_ = 0;

@@ -16,6 +16,7 @@ constexpr Duration kSettlingTime = 700ms;
 constexpr Duration kClearanceTime = 400ms;
 /// Shorter than the grid simulator's lookahead, so that each inception is known beforehand.
 constexpr Duration kFaultPollInterval = 4ms;
+constexpr Duration kHolderPollInterval = 500us;
 
 /// Returns the time from the start of `action` to the last inception that it causes.
 Duration get_last_inception_delay(const GridAction& action) {
@@ -69,6 +70,23 @@ class ScenarioExecutor::Implementation {
       ResolvedAction& occurrence = entry.mapped();
       run_step(occurrence.event_index, occurrence.at, [&] { perform_occurrence(occurrence, now); });
     }
+  }
+
+  void rearm_trigger(std::uint32_t trigger_id, Timestamp now) {
+    tasks_.emplace(now + kHolderPollInterval, [this, trigger_id](Timestamp time) {
+      ResolvedAction& occurrence = armed_occurrences_.at(trigger_id);
+      if (time > get_expiry_tick(occurrence).value_or(to_tick(kNever))) {
+        return;
+      }
+      const auto follow_holder = [&](const NodeSelector& selector, std::vector<NodeId>& nodes) {
+        if (selector.kind == NodeSelector::Kind::holder || selector.kind == NodeSelector::Kind::standby) {
+          nodes = resolver_.resolve_selector(selector, occurrence.action->kind, occurrence.area, occurrence.at);
+        }
+      };
+      follow_holder(occurrence.action->target, occurrence.targets);
+      follow_holder(occurrence.action->peer, occurrence.peers);
+      testbed_.arm_trigger(make_trigger(trigger_id, occurrence, time));
+    });
   }
 
   std::vector<std::string> get_invalid_reasons() const {
@@ -212,7 +230,8 @@ class ScenarioExecutor::Implementation {
                             .earliest_window_start = to_tick(time_zero_ + occurrence.at),
                             .latest_window_start = get_expiry_tick(occurrence),
                             .sent_count = occurrence.action->sent_count,
-                            .scope = occurrence.action->scope};
+                            .scope = occurrence.action->scope,
+                            .requires_authority = occurrence.action->target.kind == NodeSelector::Kind::holder};
     const InjectedAction kind = occurrence.action->kind;
     if (kind == InjectedAction::cut || kind == InjectedAction::cut_network) {
       trigger.cut = make_network_change(occurrence, now);
@@ -327,6 +346,14 @@ Timestamp ScenarioExecutor::get_next_deadline() const { return implementation_->
 
 void ScenarioExecutor::fire_trigger(std::uint32_t trigger_id, Timestamp fired_at) {
   implementation_->fire_trigger(trigger_id, fired_at);
+}
+
+void ScenarioExecutor::end_trigger(std::uint32_t trigger_id, TriggerOutcome outcome, Timestamp time) {
+  if (outcome == TriggerOutcome::fired) {
+    fire_trigger(trigger_id, time);
+  } else {
+    implementation_->rearm_trigger(trigger_id, time);
+  }
 }
 
 Timestamp ScenarioExecutor::get_end_time() const { return implementation_->get_end_time(); }

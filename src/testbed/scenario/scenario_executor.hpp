@@ -20,6 +20,8 @@ class ScenarioExecutor {
 
   /// Performs the event of an armed DecisionTrigger, and records it at `fired_at`.
   void fire_trigger(std::uint32_t trigger_id, Timestamp fired_at);
+  /// Fires the trigger or, after TriggerOutcome::not_holder, arms it again for the holder of a moment later.
+  void end_trigger(std::uint32_t trigger_id, TriggerOutcome outcome, Timestamp time);
 
   /// Returns when to stop the nodes: after Scenario::duration, and once the last fault, restart or repair has had time
   /// to be reported and replicated. It can grow during the run.

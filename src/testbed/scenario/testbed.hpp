@@ -49,7 +49,7 @@ class Testbed {
   /// Repeats the node's latest datagram to each master of its area at this rate, through the network model. 0 stops.
   virtual void set_flood_rate(NodeId node, double datagrams_per_second) = 0;
   virtual void change_network(const NetworkChange& change) = 0;
-  /// The testbed runs a DecisionDetector, applies the trigger's effect, and calls ScenarioExecutor::fire_trigger.
+  /// The testbed runs a DecisionDetector, applies the trigger's effect, and calls ScenarioExecutor::end_trigger.
   virtual void arm_trigger(const DecisionTrigger& trigger) = 0;
   /// Signs the order and gives it to the masters of its answers. The testbed completes and records it.
   virtual void send_order(OrderRecord order) = 0;

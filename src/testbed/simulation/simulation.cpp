@@ -303,12 +303,15 @@ class Simulation final : private Testbed, private NodeEnvironment, private Rollo
   bool fire_triggers(NodeId source, ByteSpan datagram, Timestamp now) {
     bool is_source_stopped = false;
     std::erase_if(detectors_, [&](DecisionDetector& detector) {
-      if (detector.get_trigger().master != source || !detector.observe_datagram(datagram)) {
+      const DecisionTrigger& trigger = detector.get_trigger();
+      const TriggerOutcome outcome =
+          trigger.master == source ? detector.observe_datagram(datagram) : TriggerOutcome::waiting;
+      if (outcome == TriggerOutcome::waiting) {
         return false;
       }
-      executor_->fire_trigger(detector.get_trigger().id, now);
+      executor_->end_trigger(trigger.id, outcome, now);
       next_event_ = executor_->get_next_deadline();
-      is_source_stopped |= detector.get_trigger().effect != TriggerEffect::none;
+      is_source_stopped |= outcome == TriggerOutcome::fired && trigger.effect != TriggerEffect::none;
       return true;
     });
     return is_source_stopped;

@@ -37,11 +37,20 @@ void check_trigger(const void* bytes, std::size_t size) {
     detector.emplace(DecisionTrigger{.master = page.trigger.master,
                                      .earliest_window_start = page.trigger.earliest_window_start,
                                      .latest_window_start = page.trigger.latest_window_start,
-                                     .sent_count = page.trigger.sent_count});
+                                     .sent_count = page.trigger.sent_count,
+                                     .requires_authority = page.trigger.requires_authority});
   }
-  if (detector->observe_datagram({static_cast<const std::uint8_t*>(bytes), size})) {
-    detector.reset();
-    fire_trigger(page, {static_cast<const std::uint8_t*>(bytes), size});
+  const ByteSpan datagram{static_cast<const std::uint8_t*>(bytes), size};
+  const TriggerOutcome outcome = detector->observe_datagram(datagram);
+  if (outcome == TriggerOutcome::waiting) {
+    return;
+  }
+  detector.reset();
+  if (outcome == TriggerOutcome::fired) {
+    fire_trigger(page, datagram);
+  } else {
+    page.trigger.fired_at = read_true_time();
+    page.trigger.state = TriggerSlot::State::not_holder;
   }
 }
 
