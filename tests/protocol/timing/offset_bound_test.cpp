@@ -70,39 +70,54 @@ struct ProbingNode {
   OffsetBound bound;
 };
 
+class RandomClocks {
+ public:
+  explicit RandomClocks(std::uint64_t seed) : generator_(seed) {}
+
+  /// Steps, slews and probes at random, and returns the offset.
+  Duration advance_to(Duration time) {
+    for (ProbingNode& node : nodes_) {
+      node.slew_per_interval = draw_event(0.01) ? draw_duration(-max_slew_, max_slew_) : node.slew_per_interval;
+      node.advance_clock(time, draw_event(0.005) ? draw_duration(-18ms, 18ms) : 0ms);
+    }
+    const Duration offset = nodes_[0].step + nodes_[0].slew - nodes_[1].step - nodes_[1].slew;
+    const Duration remainder = std::chrono::abs(offset) % kCycle;
+    for (ProbingNode& node : nodes_) {
+      if (draw_event(probe_probability_)) {
+        node.bound.add_round_trip(
+            measure_delays(offset, draw_duration(0ms, max_delay_), draw_duration(0ms, max_delay_)),
+            node.drift.get_total());
+        node.bound.add_phase_offset(std::min(remainder, kCycle - remainder), kCycle, node.drift.get_total());
+      }
+    }
+    return offset;
+  }
+
+  bool are_both_proven() const { return nodes_[0].is_proven() && nodes_[1].is_proven(); }
+
+ private:
+  Duration draw_duration(Duration low, Duration high) {
+    return Duration{std::uniform_int_distribution<Duration::rep>(low.count(), high.count())(generator_)};
+  }
+  bool draw_event(double probability) { return std::bernoulli_distribution(probability)(generator_); }
+
+  std::mt19937_64 generator_;
+  Duration max_delay_ = draw_duration(1ms, 40ms);
+  Duration max_slew_ = draw_duration(0us, 300us);
+  double probe_probability_ = std::uniform_real_distribution(0.005, 0.3)(generator_);
+  std::array<ProbingNode, 2> nodes_;
+};
+
 TEST(OffsetBoundTest, BothEndsAreProvenOnlyWhileTheirOffsetIsVisible) {
-  std::mt19937_64 generator(1);
-  const auto draw_duration = [&](Duration low, Duration high) {
-    return Duration{std::uniform_int_distribution<Duration::rep>(low.count(), high.count())(generator)};
-  };
-  const auto draw_event = [&](double probability) { return std::bernoulli_distribution(probability)(generator); };
   int proven_count = 0;
   int far_apart_count = 0;
-  for (int run = 0; run < 2000; ++run) {
-    std::array<ProbingNode, 2> nodes;
-    const Duration max_delay = draw_duration(1ms, 40ms);
-    const Duration max_slew = draw_duration(0us, 300us);
-    const double probe_probability = std::uniform_real_distribution(0.005, 0.3)(generator);
+  for (int seed = 0; seed < 2000; ++seed) {
+    RandomClocks clocks(seed);
     for (Duration time = 50ms; time < 30s; time += 50ms) {
-      for (ProbingNode& node : nodes) {
-        node.slew_per_interval = draw_event(0.01) ? draw_duration(-max_slew, max_slew) : node.slew_per_interval;
-        node.advance_clock(time, draw_event(0.005) ? draw_duration(-18ms, 18ms) : 0ms);
-      }
-      const Duration offset = nodes[0].step + nodes[0].slew - nodes[1].step - nodes[1].slew;
-      const Duration remainder = std::chrono::abs(offset) % kCycle;
-      for (ProbingNode& node : nodes) {
-        if (draw_event(probe_probability)) {
-          node.bound.add_round_trip(
-              measure_delays(offset, draw_duration(0ms, max_delay), draw_duration(0ms, max_delay)),
-              node.drift.get_total());
-          node.bound.add_phase_offset(std::min(remainder, kCycle - remainder), kCycle, node.drift.get_total());
-        }
-      }
-      const bool is_proven = nodes[0].is_proven() && nodes[1].is_proven();
-      const bool is_far_apart = std::chrono::abs(offset) > kMaxVisibleOffset;
-      ASSERT_FALSE(is_proven && is_far_apart) << "run " << run << " at " << to_milliseconds(time) << " ms";
-      proven_count += is_proven ? 1 : 0;
-      far_apart_count += is_far_apart ? 1 : 0;
+      const bool is_far_apart = std::chrono::abs(clocks.advance_to(time)) > kMaxVisibleOffset;
+      ASSERT_FALSE(clocks.are_both_proven() && is_far_apart) << "seed " << seed << " at " << to_milliseconds(time);
+      proven_count += static_cast<int>(clocks.are_both_proven());
+      far_apart_count += static_cast<int>(is_far_apart);
     }
   }
   EXPECT_GT(proven_count, 100'000);
