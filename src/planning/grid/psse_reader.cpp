@@ -21,7 +21,7 @@ class PsseReader {
 
   GridDraft read_draft() {
     read_case_identification(records_.read_case_identification());
-    if (is_version_35_) {
+    if (case_.is_version_35) {
       records_.read_section("system-wide", check_system_wide_record);
     }
     read_section("bus", &PsseReader::read_bus);
@@ -31,7 +31,7 @@ class PsseReader {
     read_section("branch", &PsseReader::read_line);
     const std::size_t branch_end_line = records_.get_line_number();
     const bool has_lines = grid_.branches.size() > couplers_.size();
-    if (is_version_35_) {
+    if (case_.is_version_35) {
       read_section("system switching device", &PsseReader::read_switching_device);
     }
     records_.read_section("transformer",
@@ -90,7 +90,7 @@ class PsseReader {
     if (records_.has_data()) {
       read_section("induction machine", &PsseReader::read_induction_machine);
     }
-    if (records_.has_data() && is_version_35_) {
+    if (records_.has_data() && case_.is_version_35) {
       read_section("substation", &PsseReader::read_substation);
     }
   }
@@ -104,7 +104,7 @@ class PsseReader {
     if (version != 33 && version != 35) {
       record.throw_error(fmt::format("REV = {}; save the case as RAW version 33 or 35", version));
     }
-    is_version_35_ = version == 35;
+    case_.is_version_35 = version == 35;
     grid_.frequency_hz = record.get_number(6, "BASFRQ", 0);
     if (grid_.frequency_hz != 0 && grid_.frequency_hz != 50 && grid_.frequency_hz != 60) {
       record.throw_error(fmt::format("BASFRQ = {}; expected 50 or 60", grid_.frequency_hz));
@@ -119,7 +119,7 @@ class PsseReader {
 
   /// Returns the number of a field that version 35 has moved by `offset`.
   [[nodiscard]] std::size_t get_field(std::size_t version_33_field, std::size_t offset) const {
-    return version_33_field + (is_version_35_ ? offset : 0);
+    return version_33_field + (case_.is_version_35 ? offset : 0);
   }
 
   void read_bus(const PsseRecord& record) {
@@ -166,7 +166,7 @@ class PsseReader {
       // YQ is negative for an inductive load.
       grid_.buses[*bus].load_pu += read_power_pu(record, 6, "PL", "QL") + read_power_pu(record, 8, "IP", "IQ") +
                                    std::conj(read_power_pu(record, 10, "YP", "YQ"));
-      if (is_version_35_ && record.get_number(17, "DGENF", 0) == 1) {
+      if (case_.is_version_35 && record.get_number(17, "DGENF", 0) == 1) {
         grid_.buses[*bus].load_pu -= read_power_pu(record, 15, "DGENP", "DGENQ");
       }
     }
@@ -383,7 +383,6 @@ class PsseReader {
   PsseRecordReader records_;
   PsseCase case_;
   GridModel& grid_ = case_.draft.grid;
-  bool is_version_35_ = false;
   std::vector<int> bus_types_;
   std::set<BranchIndex> couplers_;
   UniqueNames substation_names_;

@@ -16,11 +16,13 @@ std::string_view skip_blanks(std::string_view text) {
   return text.substr(std::min(text.size(), text.find_first_not_of(" \t")));
 }
 
-/// `text` starts with a quote. A doubled quote stands for itself.
+constexpr std::string_view kFieldSeparators = ", \t/";
+
+/// `text` starts with a quote. A doubled quote stands for itself, and so does one that no separator follows.
 std::size_t find_closing_quote(std::string_view text) {
   std::size_t end = text.find(text[0], 1);
-  while (end != std::string_view::npos && text.substr(end + 1).starts_with(text[0])) {
-    end = text.find(text[0], end + 2);
+  while (end < text.size() - 1 && kFieldSeparators.find(text[end + 1]) == std::string_view::npos) {
+    end = text.find(text[0], end + (text[end + 1] == text[0] ? 2 : 1));
   }
   return end;
 }
@@ -30,7 +32,8 @@ void split_raw_fields(std::string_view text, PsseRecord& record) {
   constexpr std::size_t kMaxFieldCount = 1000;
   for (text = skip_blanks(text); !text.empty() && text[0] != '/';) {
     const bool is_quoted = text[0] == '\'' || text[0] == '"';
-    const std::size_t end = is_quoted ? find_closing_quote(text) : std::min(text.size(), text.find_first_of(", \t/"));
+    const std::size_t end =
+        is_quoted ? find_closing_quote(text) : std::min(text.size(), text.find_first_of(kFieldSeparators));
     std::string field(is_quoted ? text.substr(1, end - 1) : text.substr(0, end));
     if (std::ranges::any_of(field, [](unsigned char byte) { return byte < ' ' || byte > '~'; })) {
       check_utf8(field, record.file_name, record.line);
@@ -92,6 +95,25 @@ int PsseRecord::get_integer(std::size_t field, std::string_view name, std::optio
 int PsseRecord::get_bus_number(std::size_t field, std::string_view name, std::optional<int> default_value) const {
   constexpr int kMaxBusNumber = 999'999'999;
   return std::abs(get_integer(field, name, default_value, -kMaxBusNumber, kMaxBusNumber));
+}
+
+PsseRecordReader::PsseRecordReader(std::string_view source, std::string_view file_name)
+    : source_(source), file_name_(file_name) {
+  constexpr char kDosEndOfFile = '\x1A';
+  if (const std::size_t last_index = source.find_last_not_of(" \t\r\n");
+      last_index != std::string_view::npos && source[last_index] == kDosEndOfFile) {
+    source_ = source.substr(0, last_index);
+  }
+}
+
+bool PsseRecordReader::has_data() const {
+  for (PsseRecordReader reader = *this; !reader.source_.empty();) {
+    const std::string_view text = skip_blanks(reader.read_line());
+    if (!text.empty() && !text.starts_with('/') && !text.starts_with("@!")) {
+      return true;
+    }
+  }
+  return false;
 }
 
 std::string_view PsseRecordReader::read_line() {

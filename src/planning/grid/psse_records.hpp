@@ -30,7 +30,7 @@ struct PsseRecord {
 /// Splits a PSS/E RAW file into sections, records and fields. All functions throw InputError.
 class PsseRecordReader {
  public:
-  PsseRecordReader(std::string_view source, std::string_view file_name) : source_(source), file_name_(file_name) {}
+  PsseRecordReader(std::string_view source, std::string_view file_name);
 
   /// Returns the first record, and skips the two title lines after it.
   PsseRecord read_case_identification();
@@ -41,8 +41,8 @@ class PsseRecordReader {
   /// Returns the next line of the current record. An empty line stands for all defaults.
   PsseRecord read_continuation();
 
-  /// Returns whether more than white space remains.
-  [[nodiscard]] bool has_data() const { return source_.find_first_not_of(" \t\r\n") != std::string_view::npos; }
+  /// Returns whether more than white space and comments remain.
+  [[nodiscard]] bool has_data() const;
 
   /// Returns the number of the line that was read last.
   [[nodiscard]] std::size_t get_line_number() const { return line_; }

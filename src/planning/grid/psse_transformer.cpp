@@ -5,6 +5,7 @@
 #include <regex>
 
 #include "common/core/measurement.hpp"
+#include "common/core/number_text.hpp"
 #include "planning/grid/csv_table.hpp"
 
 namespace wabp {
@@ -26,6 +27,7 @@ struct RawWinding {
   Winding connection = Winding::grounded_wye;
   /// The lag behind the vector group's first winding.
   int clock_number = 0;
+  bool has_correction_table = false;
 };
 
 using RawWindings = std::vector<RawWinding>;
@@ -91,6 +93,8 @@ RawWindings read_raw_windings(const PsseRecord& header, std::size_t count, PsseR
     }
     if (winding.is_in_service) {
       read_winding_line(line, index + 1, voltage_code, winding);
+      const std::string table_number = line.get_text(raw_case.is_version_35 ? 24 : 14);
+      winding.has_correction_table = parse_signed_number<double>(table_number).value_or(0) != 0;
     } else {
       winding.base_kv = bus ? winding.base_kv : line.get_number(2, "NOMV", 0, 0);
     }
@@ -112,13 +116,24 @@ double get_max_shift_degrees(const RawWindings& windings, bool subtracts_clock) 
   return max_degrees;
 }
 
+/// A zigzag winding passes no zero-sequence current to the other windings, like an ungrounded wye.
+Winding parse_raw_connection(const std::string& letters) {
+  if (letters == "d") {
+    return Winding::delta;
+  }
+  return letters == "yn" || letters == "a" ? Winding::grounded_wye : Winding::wye;
+}
+
 /// Gives winding `order[i]` the connection and clock number of the vector group's part i.
 RawWindings assign_vector_group(RawWindings windings, const std::smatch& match, const std::vector<std::size_t>& order) {
+  const auto get_clock_number = [&](std::size_t part) {
+    return match[2 * part + 2].matched ? std::stoi(match[2 * part + 2]) : 0;
+  };
   for (std::size_t part = 0; part < order.size(); ++part) {
     RawWinding& winding = windings[order[part]];
-    const std::string letters = match[std::max<std::size_t>(1, 2 * part)];
-    winding.connection = letters == "d" ? Winding::delta : (letters == "y" ? Winding::wye : Winding::grounded_wye);
-    winding.clock_number = part > 0 && match[2 * part + 1].matched ? std::stoi(match[2 * part + 1]) : 0;
+    winding.connection = parse_raw_connection(match[2 * part + 1]);
+    // An autotransformer's winding may omit its clock number, which is the first winding's.
+    winding.clock_number = match[2 * part + 2].matched ? (12 + get_clock_number(part) - get_clock_number(0)) % 12 : 0;
   }
   return windings;
 }
@@ -142,7 +157,7 @@ bool infer_delta_windings(RawWindings& windings) {
 
 /// Sets the connections and clock numbers of `windings`. Returns whether they are known.
 bool read_connections(const PsseRecord& header, const std::string& name, RawWindings& windings, PsseCase& raw_case) {
-  static const std::regex kPattern("(yn|y|d)(yn|y|d|a)(1[01]|[0-9])?(?:(yn|y|d)(1[01]|[0-9]))?");
+  static const std::regex kPattern("([yz]n?|d)(1[01]|[0-9])?([yz]n?|d|a)(1[01]|[0-9])?(?:([yz]n?|d)(1[01]|[0-9]))?");
   constexpr std::size_t kMaxLength = 12;
   const std::string text = normalize_label(header.get_text(21));
   if (text.empty()) {
@@ -154,10 +169,14 @@ bool read_connections(const PsseRecord& header, const std::string& name, RawWind
     return has_delta;
   }
   std::smatch match;
-  if (text.size() > kMaxLength || !std::regex_match(text, match, kPattern) || (!match[3].matched && match[2] != "a") ||
-      match[4].matched != (windings.size() == 3)) {
-    header.throw_error(fmt::format(R"(VECGRP = "{:.40}" is not a vector group of {} wye or delta windings, such as {})",
+  if (text.size() > kMaxLength || !std::regex_match(text, match, kPattern) || (!match[4].matched && match[3] != "a") ||
+      match[5].matched != (windings.size() == 3)) {
+    header.throw_error(fmt::format(R"(VECGRP = "{:.40}" is not a vector group of {} windings, such as {})",
                                    header.get_text(21), windings.size(), windings.size() == 3 ? "YNa0d11" : "YNd11"));
+  }
+  if (text.find('z') != std::string::npos) {
+    raw_case.notes["Zigzag windings were read as ungrounded wyes, which changes only simulated ground faults"]
+        .push_back(name);
   }
   std::vector<std::size_t> record_order(windings.size());
   std::iota(record_order.begin(), record_order.end(), 0);
@@ -182,8 +201,12 @@ bool read_connections(const PsseRecord& header, const std::string& name, RawWind
 /// Removes the vector group's shift from the angles, if they include it.
 void remove_clock_shifts(const PsseRecord& header, RawWindings& windings, PsseCase& raw_case) {
   constexpr double kMaxResidualDegrees = 15;
-  const double residual_degrees = get_max_shift_degrees(windings, true);
-  const double shift_degrees = get_max_shift_degrees(windings, false);
+  // Between two windings of one clock number, any angle is a phase shifter's. Then only the third can tell.
+  const bool has_redundant_first = std::ranges::count(windings, true, &RawWinding::is_in_service) == 3 &&
+                                   windings[0].clock_number == windings[1].clock_number;
+  const RawWindings compared(windings.begin() + (has_redundant_first ? 1 : 0), windings.end());
+  const double residual_degrees = get_max_shift_degrees(compared, true);
+  const double shift_degrees = get_max_shift_degrees(compared, false);
   if (residual_degrees != shift_degrees && std::min(residual_degrees, shift_degrees) > kMaxResidualDegrees) {
     header.throw_error(fmt::format(R"(VECGRP = "{}" contradicts the windings' ANG, which shift by {:g} degrees)",
                                    header.get_text(21), shift_degrees));
@@ -270,6 +293,9 @@ void read_psse_transformer(const PsseRecord& header, PsseRecordReader& records, 
   if (std::ranges::count(windings, true, &RawWinding::is_in_service) < 2) {
     raw_case.notes[kOmittedBranchNote].push_back(name);
     return;
+  }
+  if (std::ranges::any_of(windings, &RawWinding::has_correction_table)) {
+    raw_case.notes["Impedance correction tables were left out, so these have their nominal impedance"].push_back(name);
   }
   raw_case.draft.vector_group_count += read_connections(header, name, windings, raw_case) ? 1 : 0;
   remove_clock_shifts(header, windings, raw_case);

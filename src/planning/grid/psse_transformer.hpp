@@ -11,6 +11,7 @@ namespace wabp {
 struct PsseCase {
   GridDraft draft;
   double base_mva = 0;
+  bool is_version_35 = false;
   /// Empty for an isolated bus.
   std::map<int, std::optional<BusIndex>> buses_by_number;
   /// The names of the elements to which each note applies.

@@ -20,7 +20,8 @@ Winding parse_winding(const std::string& letters) {
   if (letters == "d") {
     return Winding::delta;
   }
-  return letters == "y" ? Winding::wye : Winding::grounded_wye;
+  // A zigzag winding passes no zero-sequence current to the other windings, like an ungrounded wye.
+  return letters == "y" || letters.starts_with('z') ? Winding::wye : Winding::grounded_wye;
 }
 
 }  // namespace
@@ -36,7 +37,7 @@ void WindingReader::read_windings(const CsvRow& row, Branch& transformer) {
 
 void WindingReader::read_vector_group(const CsvRow& row, Branch& transformer) {
   // The first and second winding, the second's clock number, a third winding and its clock number, an unloaded delta.
-  static const std::regex kPattern("(yn|y|d)(?:(yn|y|d|a)(1[01]|[0-9])|(a))(?:(yn|y|d)(1[01]|[0-9]))?(d?)");
+  static const std::regex kPattern("([yz]n?|d)0?(?:([yz]n?|d|a)(1[01]|[0-9])|(a))(?:([yz]n?|d)(1[01]|[0-9]))?(d?)");
   constexpr std::size_t kMaxLength = 12;
   const bool has_third_bus = transformer.buses.size() == 3;
   const std::string cell = row.get_text(kVectorGroupColumn);

@@ -101,6 +101,63 @@ TEST(PsseReader, ReadsADoubledQuote) {
   EXPECT_EQ(read_raw_case({{"'ASH     '", "'O''NEILL'"}}).buses[0].name, "O'NEILL 1");
 }
 
+TEST(PsseReader, ReadsAnApostropheThatIsNotDoubled) {
+  EXPECT_EQ(read_raw_case({{"'ASH     '", "'KING'S CROSS'"}}).buses[0].name, "KING'S CROSS 1");
+}
+
+TEST(PsseReader, AcceptsCommentsAndADosEndOfFileInPlaceOfTheLastSections) {
+  const std::string source = read_input_file(get_raw_path(33));
+  for (const char* first_omitted_record : {"'SVC'", "3,'M1'"}) {
+    for (const char* ending : {" / End of the case\n", "@! I,'ID'\r\n\r\n/", "\x1A", "\x1A\r\n"}) {
+      const std::string text = source.substr(0, source.find(first_omitted_record)) + ending;
+      EXPECT_EQ(parse_psse_case(text, "case.raw").grid.branches.size(), 6) << ending;
+    }
+  }
+  EXPECT_THAT(read_raw_case({{"3,'M1'", "/ A comment\n3,'M1'"}}).assumptions, has_raw_note("induction machine M1"));
+}
+
+TEST(PsseReader, NotesATransformerWithAnImpedanceCorrectionTable) {
+  const std::string note = "correction tables were left out, so these have their nominal impedance: transformer 2-3";
+  for (const auto& [version, comma_count] : {std::pair(33, 10), std::pair(35, 20)}) {
+    const std::string line_start = "-30.0,250.0" + std::string(comma_count - 1, ',') + "33,";
+    EXPECT_THAT(read_raw_case({{"-30.0,250.0", line_start + "1"}}, version).assumptions, has_raw_note(note));
+    EXPECT_THAT(read_raw_case({{"-30.0,250.0", line_start + "0"}}, version).assumptions,
+                testing::Not(has_raw_note(note)));
+  }
+}
+
+TEST(PsseReader, CountsClockNumbersFromThatOfTheFirstWinding) {
+  for (const char* vector_group : {"'YN0d11'", "'YN1d0'"}) {
+    const Branch branch = read_raw_branch({{"'YNd11'", vector_group}});
+    EXPECT_EQ(branch.to_winding, Winding::delta) << vector_group;
+    EXPECT_EQ(branch.clock_number, 11) << vector_group;
+    EXPECT_EQ(branch.phase_shift_degrees, 0) << vector_group;
+  }
+  const std::string name = "transformer 4-5-6 ckt 1";
+  for (const char* vector_group : {"'YN0yn0d5'", "'YN7yn7d0'", "'YN7ad0'"}) {
+    const Branch branch = read_raw_branch({{"'YNa0d5'", vector_group}}, name);
+    EXPECT_EQ(get_total_shift_degrees(branch), 0) << vector_group;
+    EXPECT_EQ(branch.third_winding, (ThirdWinding{Winding::delta, 5, 60})) << vector_group;
+  }
+}
+
+TEST(PsseReader, ReadsAZigzagWindingAsAnUngroundedWyeWithANote) {
+  const GridModel grid = read_raw_case({{"'YNd11'", "'YNzn11'"}});
+  const Branch& branch = get_named(grid.branches, "transformer 2-3 ckt 1");
+  EXPECT_EQ(branch.to_winding, Winding::wye);
+  EXPECT_EQ(get_total_shift_degrees(branch), 330);
+  EXPECT_THAT(grid.assumptions, has_raw_note("simulated ground faults: transformer 2-3 ckt 1."));
+}
+
+TEST(PsseReader, ReadsAPhaseShifterWithATertiary) {
+  for (const char* third_line : {"1.0,0,0,60.0", "1.0,0,-150,60.0"}) {
+    const Branch branch = read_raw_branch({{"1.05,0,0,400.0", "1.05,0,20,400.0"}, {"1.0,0,0,60.0", third_line}},
+                                          "transformer 4-5-6 ckt 1");
+    EXPECT_EQ(branch.phase_shift_degrees, 20) << third_line;
+    EXPECT_EQ(branch.third_winding, (ThirdWinding{Winding::delta, 5, 60})) << third_line;
+  }
+}
+
 TEST(PsseReader, GivesOneTransformerForAllUnitCodes) {
   for (const RawEdits& edits : {RawEdits{{"'1',2,2,", "'1',1,1,"},
                                          {"0.005,0.125", "0.004,0.1"},
@@ -161,7 +218,9 @@ TEST(PsseReader, NamesTheLineAndValueOfAnError) {
            {"2,4,'1'", "4,4,'1'", "case.raw:23: both ends of line 4-4"},
            {"1,-2,'1'", "Q\n1,-2,'1'", "case.raw:22: the branch data have no line in service"},
            {"'YNd11'", "'YNd1'", "case.raw:28: VECGRP = \"YNd1\" contradicts"},
-           {"'YNd11'", "'Yzn11'", "case.raw:28: VECGRP = \"Yzn11\" is not a vector group"},
+           {"'YNd11'", "'Yxn11'", "case.raw:28: VECGRP = \"Yxn11\" is not a vector group"},
+           {"'YNd11'", "'YN0d'", "case.raw:28: VECGRP = \"YN0d\" is not a vector group"},
+           {"1.0,0,0,60.0", "1.0,0,90,60.0", "case.raw:32: VECGRP = \"YNa0d5\" contradicts"},
            {"420.0,400.0", "1.05,400.0", "case.raw:30: WINDV1 = 1.05 with CW = 2"},
            {"1.0,0,0,60.0", "1.2,0,0,60.0", "case.raw:32: transformer 4-5-6 ckt 1 has an off-nominal ratio of 1.2"}}) {
     EXPECT_THAT([&] { read_raw_case({{edit[0], edit[1]}}); }, throws_input_error(edit[2]));

@@ -119,9 +119,16 @@ GridModel import_three_winding_row(const std::string& row) {
       .grid;
 }
 
+TEST(ThirdWinding, MayBeAZigzag) {
+  const Branch transformer = import_three_winding_row("HV,MV,LV,YNyn0zn11").branches.back();
+  EXPECT_EQ(transformer.third_winding.value().winding, Winding::wye);
+  EXPECT_EQ(transformer.third_winding.value().clock_number, 11);
+}
+
 TEST(ThirdWinding, KeepsEachWindingsLagWhicheverEndIsFirst) {
   for (const auto& [row, lags] : std::map<std::string, std::array<int, 3>>{{"HV,MV,LV,YNa0d11", {0, 0, 11}},
                                                                            {"HV,MV,LV,YNad1", {0, 0, 1}},
+                                                                           {"HV,MV,LV,YN0yn0d1", {0, 0, 1}},
                                                                            {"HV,MV,LV,Dyn5yn11", {0, 5, 11}},
                                                                            {"MV,HV,LV,Dyn5yn11", {5, 0, 11}}}) {
     const Branch transformer = import_three_winding_row(row).branches.back();
