@@ -146,7 +146,9 @@ void DataSetExpander::read_scaling(pugi::xml_node instance, SclMember& member) c
   };
   member.scale_factor = read_number("scaleFactor");
   const std::string multiplier = sanitize_scl_text(find_value(instance, {object, "units", "multiplier"}).child_value());
-  member.has_offset_or_multiplier = read_number("offset").value_or(0) != 0 || !multiplier.empty();
+  // The factor 1 has an empty name and the ordinal 0.
+  member.has_offset_or_multiplier =
+      read_number("offset").value_or(0) != 0 || (!multiplier.empty() && multiplier != "0");
 }
 
 }  // namespace wabp

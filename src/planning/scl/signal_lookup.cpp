@@ -216,6 +216,7 @@ std::array<SignalLookup::NodeSet, 3> SignalLookup::list_phase_nodes(SignalKind k
 
 std::string SignalLookup::find_position_node(SignalKind kind, const SclEquipment& equipment) const {
   const std::string_view switch_class = get_signal_class(kind).ln_class;
+  std::vector<std::string> published_nodes;
   for (const std::string_view ln_class : {switch_class, std::string_view("CSWI")}) {
     // Several logical nodes of one class may be the poles, and one open pole is not an open switch.
     const auto is_candidate = [&](const SclBinding& binding) {
@@ -224,8 +225,22 @@ std::string SignalLookup::find_position_node(SignalKind kind, const SclEquipment
     const auto binding = std::ranges::find_if(equipment.bindings, is_candidate);
     if (std::ranges::count_if(equipment.bindings, is_candidate) == 1 && !binding->logical_node.empty() &&
         !list_blocks({binding->logical_node}, SclService::goose).empty()) {
-      return binding->logical_node;
+      published_nodes.push_back(binding->logical_node);
     }
+  }
+  const auto has_usable_position = [this](const std::string& logical_node) {
+    return std::ranges::any_of(list_blocks({logical_node}, SclService::goose), [&](const SclControlBlock* block) {
+      return block->error.empty() &&
+             std::ranges::count(block->members, logical_node + ".Pos.stVal", &SclMember::get_reference) > 0;
+    });
+  };
+  if (const auto usable_node = std::ranges::find_if(published_nodes, has_usable_position);
+      usable_node != published_nodes.end()) {
+    return *usable_node;
+  }
+  if (!published_nodes.empty()) {
+    // The caller's error then says what this node lacks.
+    return published_nodes.front();
   }
   throw_line_error(model_.file_name, equipment.line,
                    fmt::format("{} has no LNode that is its only {} or CSWI for all poles, and is published by GOOSE",

@@ -34,6 +34,13 @@ SignalTarget read_target(const CsvRow& row, const std::vector<SignalTarget>& tar
   if (std::ranges::count(targets, target) > 0) {
     return target;
   }
+  // The template puts an apostrophe before a name that a spreadsheet would take for a formula.
+  if (target.name.starts_with('\'') && target.name.find_first_of("=+-@") == 1) {
+    target.name.erase(0, 1);
+    if (std::ranges::count(targets, target) > 0) {
+      return target;
+    }
+  }
   std::vector<std::string> names;
   std::vector<std::string> matches;
   for (const SignalTarget& candidate : targets) {

@@ -87,6 +87,37 @@ TEST_F(EquipmentImportTest, CountsTheMembersOfStructuresWithTheFunctionalConstra
                           "entry_index = 0, quality_index = 4 }"));
 }
 
+TEST_F(EquipmentImportTest, ReadsANameAsTheTemplateWritesItForASpreadsheet) {
+  config.substation.terminals[0].name = "=E01 at Calder 220kV";
+  boost::replace_all(mapping, "L2 at", "=E01 at");
+  const std::string expected = format_tables();
+  boost::replace_all(mapping, "=E01 at", "'=E01 at");
+  EXPECT_EQ(format_tables(), expected);
+}
+
+TEST_F(EquipmentImportTest, TakesThePositionOfTheCswiIfTheXcbrPublishesOnlyAnotherObject) {
+  const std::string expected = format_tables();
+  const std::string quality = R"(<FCDA ldInst="CTRL" lnClass="CSWI" lnInst="1" doName="Pos" daName="q" fc="ST"/>)";
+  replace_text(scd, quality, quality + R"(<FCDA ldInst="CTRL" lnClass="XCBR" lnInst="1" doName="BlkOpn" fc="ST"/>)");
+  replace_text(scd, R"(<LNodeType id="XCBR" lnClass="XCBR">)",
+               R"(<LNodeType id="XCBR" lnClass="XCBR"><DO name="BlkOpn" type="SPC"/>)");
+  replace_text(scd, R"(<DOType id="LPL")",
+               R"(<DOType id="SPC" cdc="SPC"><DA name="stVal" fc="ST" bType="BOOLEAN"/></DOType><DOType id="LPL")");
+  EXPECT_EQ(format_tables(), expected);
+}
+
+TEST_F(EquipmentImportTest, AcceptsOnlyTheMultiplierOfTheFactorOne) {
+  const std::string expected = format_tables();
+  const std::string scale = R"(<DA name="sVC" fc="CF" bType="Struct" type="Scale_A"/>)";
+  replace_text(scd, scale, scale + R"(<DA name="units" fc="CF" bType="Struct" type="Unit"/>)");
+  replace_text(scd, R"(<EnumType id="OrCat">)",
+               R"(<DAType id="Unit"><BDA name="multiplier" bType="Enum" type="Multiplier"><Val>0</Val></BDA></DAType>)"
+               R"(<EnumType id="Multiplier"><EnumVal ord="0"/></EnumType><EnumType id="OrCat">)");
+  EXPECT_EQ(format_tables(), expected);
+  replace_text(scd, R"(type="Multiplier"><Val>0)", R"(type="Multiplier"><Val>k)");
+  EXPECT_THAT(get_error(), HasSubstr("units.multiplier"));
+}
+
 TEST_F(EquipmentImportTest, CountsEachElementOfAnArray) {
   replace_text(scd, R"(<DA name="origin")", R"(<DA count="3" name="origin")");
   EXPECT_EQ(import_example().equipment.goose_positions->inputs[0].entry_index, 15);
