@@ -10,7 +10,8 @@ void AuthorityRecorder::record_bid(const DatagramHeader& header, Timestamp sent_
   AuthorityClaim*& claim = master.open_claim;
   if (claim != nullptr && (!bid.holds_authority || bid.epoch != claim->epoch || header.sent_at < claim->from ||
                            header.sent_at > claim->until)) {
-    claim->until = std::clamp(header.sent_at, claim->from, claim->until);
+    // After a backward step of its clock, the master has still held authority until its previous bid.
+    claim->until = std::clamp(header.sent_at, master.claim_confirmed_at, claim->until);
     claim = nullptr;
   }
   if (!bid.holds_authority) {
@@ -27,6 +28,7 @@ void AuthorityRecorder::record_bid(const DatagramHeader& header, Timestamp sent_
   }
   claim->until = std::max(bid.held_until, header.sent_at);
   claim->last_sent_at = sent_at;
+  master.claim_confirmed_at = header.sent_at;
 }
 
 void AuthorityRecorder::record_grant(const DatagramHeader& header, Timestamp sent_at, const Grant& grant) {

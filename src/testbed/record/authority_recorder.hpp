@@ -22,6 +22,8 @@ class AuthorityRecorder {
   struct MasterState {
     AreaActivity::MasterActivity activity;
     AuthorityClaim* open_claim = nullptr;
+    /// The time of the latest bid of `open_claim`, on the master's clock.
+    Timestamp claim_confirmed_at;
     PeerGrantInterval* open_peer_grant = nullptr;
   };
 

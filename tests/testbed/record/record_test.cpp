@@ -33,6 +33,18 @@ TEST(TrafficRecorder, CompressesBidsAndGrantsIntoIntervals) {
   EXPECT_EQ(record.grants[1].until, kStart + 3008ms);
 }
 
+TEST(TrafficRecorder, KeepsAClaimUntilItsLastBidBeforeABackwardStep) {
+  for (const Duration step : {2s, 60s}) {
+    RecordedNetwork network;
+    for (Timestamp time = kStart; time <= kStart + 3s; time += 1ms) {
+      network.send_claim(kPrimary, kPrimaryEpoch, time, time + 4ms);
+    }
+    network.clock_offset = -step;
+    network.send_message(kPrimary, kWest, Bid{.epoch = kPrimaryEpoch}, kStart + 3001ms);
+    EXPECT_EQ(network.recorder.take_record().claims.at(0).until, kStart + 3s);
+  }
+}
+
 TEST(TrafficRecorder, MergesRetransmissionsAndSplitsPathsByConditions) {
   RecordedNetwork network;
   const Command command{.content = {.decision = {.window = {kWestLine, 1, kStart}}, .epoch = kPrimaryEpoch}};

@@ -198,9 +198,7 @@ TEST_F(HistoryClock, RebootUnderAWrongTimeSourceIsAGapWhereverTheClocksResume) {
     EXPECT_THAT(measure_gaps(3s, 3600ms),
                 has_known_bug("a time source that is behind from a reboot of the whole area on shortens its gap", 600,
                               testing::Lt(600)));
-    EXPECT_THAT(list_violations(),
-                has_known_bug("the checker shortens the holder's claim at a backward step", testing::IsEmpty(),
-                              testing::ElementsAre(testing::StartsWith("P4: area 0 had no holder"))));
+    EXPECT_THAT(list_violations(), testing::IsEmpty());
   }
 }
 
