@@ -47,8 +47,9 @@ void EventPublisher::publish_events(const MasterStatus& status, Duration now) {
   update_state(status, now);
   update_.pulses.clear();
   for (const FaultEvent& fault : faults) {
-    if (catalog_.find_zone(fault.window.zone) != nullptr) {
-      update_.pulses.emplace_back(get_pulse_address(fault), fault.window.start);
+    if (const std::optional<PointAddress> address = find_pulse_address(fault);
+        address && catalog_.find_zone(fault.window.zone) != nullptr) {
+      update_.pulses.emplace_back(*address, fault.window.start);
     }
   }
   outstation_->apply_update(update_);

@@ -67,7 +67,7 @@ bool FaultTracker::report_row(const Window& window, Duration now, std::vector<Fa
     is_reported |= windows_.at(entry.refusal.window).reported_outcome == outcome;
   }
   if (!is_reported) {
-    events.push_back({row.window, std::move(summary)});
+    events.push_back({row.window, std::move(summary), head.reported_outcome});
   }
   head.reported_outcome = outcome;
   if (is_final_outcome(outcome)) {

@@ -8,6 +8,8 @@ struct FaultEvent {
   Window window;
   /// The result of summarize_fault().
   OrderedJson summary;
+  /// The outcome of the row's previous event. Empty in its first.
+  std::string previous_outcome;
 };
 
 /// Turns a master's entries, as they arrive, into the rows that `wabp decisions` will list.

@@ -52,6 +52,16 @@ void add_zone_points(const AreaCatalog& catalog, const OrderedJson& summary, Add
   }
 }
 
+ZoneSignal get_pulse_signal(std::string_view outcome) {
+  const std::map<std::string_view, ZoneSignal> signals{
+      {get_name(Outcome::on_time), ZoneSignal::tripped},
+      {get_name(Outcome::inhibited), ZoneSignal::trip_inhibited},
+      {"refused", ZoneSignal::fault_refused},
+      {get_name(RefusalReason::cleared_by_main), ZoneSignal::cleared_by_main}};
+  const auto signal = signals.find(outcome);
+  return signal != signals.end() ? signal->second : ZoneSignal::trip_missed;
+}
+
 }  // namespace
 
 std::vector<PointAddress> list_on_addresses(const AreaCatalog& catalog, const MasterStatus& status,
@@ -68,14 +78,12 @@ std::vector<PointAddress> list_on_addresses(const AreaCatalog& catalog, const Ma
   return addresses;
 }
 
-PointAddress get_pulse_address(const FaultEvent& event) {
-  const std::map<std::string_view, ZoneSignal> signals{
-      {get_name(Outcome::on_time), ZoneSignal::tripped},
-      {get_name(Outcome::inhibited), ZoneSignal::trip_inhibited},
-      {"refused", ZoneSignal::fault_refused},
-      {get_name(RefusalReason::cleared_by_main), ZoneSignal::cleared_by_main}};
-  const auto signal = signals.find(event.summary["outcome"].get<std::string>());
-  return get_address(event.window.zone, signal != signals.end() ? signal->second : ZoneSignal::trip_missed);
+std::optional<PointAddress> find_pulse_address(const FaultEvent& event) {
+  const ZoneSignal signal = get_pulse_signal(event.summary["outcome"].get<std::string>());
+  if (!event.previous_outcome.empty() && get_pulse_signal(event.previous_outcome) == signal) {
+    return std::nullopt;
+  }
+  return get_address(event.window.zone, signal);
 }
 
 }  // namespace wabp

@@ -10,6 +10,7 @@ namespace wabp {
 std::vector<PointAddress> list_on_addresses(const AreaCatalog& catalog, const MasterStatus& status,
                                             const OrderedJson& summary);
 
-PointAddress get_pulse_address(const FaultEvent& event);
+/// Returns nullopt if the previous outcome of the row has pulsed the same point.
+std::optional<PointAddress> find_pulse_address(const FaultEvent& event);
 
 }  // namespace wabp

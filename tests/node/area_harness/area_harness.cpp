@@ -40,9 +40,13 @@ const Measurement* AreaHarness::Host::read_measurement(Timestamp time) {
 }
 
 AreaHarness::AreaHarness(const std::string& events, int area_count, NetworkIndex network_count)
-    : scenario(parse_scenario(fmt::format("seed = 5\nduration_ms = 600000\n[grid]\nsubstations = {}\nareas = {}\n{}",
-                                          8 * area_count, area_count, events),
-                              "area.toml")),
+    : AreaHarness(parse_scenario(fmt::format("seed = 5\nduration_ms = 600000\n[grid]\nsubstations = {}\nareas = {}\n{}",
+                                             8 * area_count, area_count, events),
+                                 "area.toml"),
+                  network_count) {}
+
+AreaHarness::AreaHarness(Scenario parsed_scenario, NetworkIndex network_count)
+    : scenario(std::move(parsed_scenario)),
       plan(make_plan(scenario)),
       area(plan.areas.front()),
       grid(plan, make_grid_events(scenario), scenario.seed),

@@ -22,7 +22,9 @@ class AreaHarness {
     Timestamp send_datagram(NodeId destination, ByteSpan datagram, TrafficClass traffic_class) override;
     bool has_second_network(NodeId /*peer*/) const override { return harness.network_count_ > 1; }
     void trip_breaker(TerminalId breaker, Timestamp time) override {
-      if (!is_trip_output_down) {
+      if (lost_trip_signal_count > 0) {
+        --lost_trip_signal_count;
+      } else if (!is_trip_output_down) {
         harness.grid.trip_breaker(breaker, time);
       }
       stalled_until = time + stall_after_trip;
@@ -54,6 +56,8 @@ class AreaHarness {
     std::function<void(Measurement&)> alter_measurement;
     Measurement altered_measurement;
     bool is_trip_output_down = false;
+    /// How many of the next trip signals leave the substation and never reach their breaker.
+    int lost_trip_signal_count = 0;
     std::map<TerminalId, bool> lockouts;
     /// How far read_time() advances in each trip signal.
     Duration stall_after_trip{};
@@ -73,6 +77,8 @@ class AreaHarness {
   /// `events` are the [[event]] tables of a scenario, with grid actions only. Time 0 is when the constructor returns.
   /// Each area has about 8 substations, and `area` is the first.
   explicit AreaHarness(const std::string& events, int area_count = 1, NetworkIndex network_count = 1);
+  /// `parsed_scenario` gives the grid, and may have grid actions only.
+  explicit AreaHarness(Scenario parsed_scenario, NetworkIndex network_count = 1);
 
   void run_for(Duration duration);
   void kill_node(NodeId node);

@@ -52,8 +52,7 @@ std::string resolve_stem(std::filesystem::path stem, const std::string& id) {
   return stem.extension() == ".cfg" || stem.extension() == ".csv" ? stem.replace_extension() : stem;
 }
 
-void export_record(const AreaEvent& event, const std::string& stem, const ExplainOptions& options) {
-  ComtradeRecord record = make_trace_record(event);
+void export_record(ComtradeRecord record, const std::string& stem, const ExplainOptions& options) {
   if (record.frequency_hz == 0) {
     if (!options.frequency_hz && !std::filesystem::exists(std::filesystem::path(options.path) / "plan.json")) {
       throw InputError(fmt::format(
@@ -80,10 +79,19 @@ void export_event(const AreaEvent& event, const ExplainOptions& options) {
       throw InputError(error.what());
     }
     fmt::print(stderr, "Wrote {}.csv\n", stem);
-    export_record(event, stem, options);
+    std::optional<ComtradeRecord> record;
+    try {
+      record = make_trace_record(event);
+    } catch (const InputError& error) {
+      // A refusal for lack of frames has a sequence of events, but no samples.
+      fmt::print(stderr, "wabp: {}, so {}.cfg and {}.dat were not written\n", error.what(), stem, stem);
+    }
+    if (record) {
+      export_record(std::move(*record), stem, options);
+    }
   }
   if (!options.comtrade_stem.empty()) {
-    export_record(event, resolve_stem(options.comtrade_stem, options.id), options);
+    export_record(make_trace_record(event), resolve_stem(options.comtrade_stem, options.id), options);
   }
 }
 

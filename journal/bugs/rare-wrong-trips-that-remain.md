@@ -1,0 +1,17 @@
+# Rare wrong trips that remain
+
+**Found by** the project's own campaigns and runs, up to release 0.7.0.
+
+**Open.**
+
+| Symptom | Cause | Test (expected failure) |
+|---|---|---|
+| One trip signal is lost or delayed beyond the substation, and the failure stage of its sound breaker trips | The signal is not repeated before the timeout, and the currents equal those of a stuck breaker | `area.LostTripSignal.TripsNoBreakerFailureStageOfASoundBreaker` |
+| All clocks step back by 2 s, and all logs are lost. A command that the network delayed by those 2 s executes, if its line is faulted again at that time | Nothing ties a command to the present process of its receiver, such as an echo of its random number; see [staggered steps](../staggered-steps-tripped-healthy-lines.md#what-remains) | `simulation.RemainingLimits.CommandThatIsDelayedByTheSizeOfABackwardStepDoesNotExecute` |
+
+With a fault on an adjacent line in place of the second one, the interlock withheld the delayed command.
+
+**Not reproduced,** and so without a test:
+
+- Mixed stations with one failed instrument gave a new kind of wrong answer about [every 8,000 faults](../sweeps-of-the-fault-rule.md). `wabp campaign --class station_failures --seed 49000 --faults 6000` had no violation in 267 runs.
+- A surge of over 3 ms shortly before an external fault may still trip a transformer or a long line. No case is known: each that was found is fixed, and is a test `emt.pulse_*`.

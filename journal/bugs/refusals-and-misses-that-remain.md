@@ -1,0 +1,20 @@
+# Refusals and misses that had no traced cause
+
+**Found by** the project's own campaigns and runs, up to release 0.7.0.
+
+**Traced.** The final fault of `staggered_steps` 6502523, 6503152 and 6503590, and of `mixed` 9100067, is refused as `contradictory_evidence`. The clock steps are not the cause.
+Each is a bolted three-phase fault at 95% to 99% of a line, in a grid with one-core CTs, and none is refused with two cores. On the first three lines, a fault at 98%
+is refused without any other event, and one at 50% trips. That is the known limit of one core next to an end without infeed.
+
+**Open.**
+
+| Symptom | Cause | Test (expected failure) |
+|---|---|---|
+| That limit | One core cannot tell such a fault from its own failure | `simulation.KnownMisses.OneCoreRefusesAFaultNextToAnEndWithoutInfeed` |
+| A line fault is refused as `alignment_unverified` beside a failed VT, or with an open end | Nothing proves that the ends' clocks agree | `simulation.KnownMisses.FaultIsRefusedBesideAFailedVt`, `FaultIsRefusedOnARadialLineWithAnOpenEnd` |
+| A phase shifter's fault with two infeeds is refused | Its angle has not been measured | `replay.SecondCores/UnmeasuredTapTwoCoreTest.FaultWithTwoInfeedsTripsAtAnUnverifiedAngle/true` |
+
+**Not reproduced,** and so without a test:
+
+- One kill of the holder's process in mid-decision was refused as `window_closed` on real processes, and its record is lost. `wabp campaign --class holder_crash --substations 8 16 --seed 7070101 --runs 60` had 3,000 of 3,000 faults on time.
+- Earlier builds had 27 further rows for 150 dead-station faults, a first row after 350 ms during a swing, and a gap of 385 ms at a grid change. They were not tried again.

@@ -1,0 +1,24 @@
+# Small errors of the text log, event reports, points and gaps
+
+**Found by** independent testers (models), each once, and by the project's own campaigns.
+
+**Fixed.**
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| A late trip pulsed `trip_missed` twice | The row was reported as `unconfirmed` and again as `late`, which share that point | A changed outcome pulses only another point | `outstation.PointQuality.TripThatIsFirstUnconfirmedAndThenLatePulsesOnce` |
+| `wabp explain --report` exited with 2 for a refusal without frames, after it had written the CSV file | The COMTRADE record needs samples | It warns, and exits with 0. `--comtrade` alone still fails | `planner.MisleadingOutput.EventReportOfARefusalWithoutFramesSucceeds` |
+| The text log's lines did not start as the manual said | The manual omitted the time and the level | The manual names them. The format stays, because users' filters match it | |
+
+**Open.**
+
+| Symptom | Cause | Test (expected failure) |
+|---|---|---|
+| A new bay in a ring moves the point addresses of its neighbors' breaker-failure zones | Those breakers' terminals get new ids, and so do their zones | `planner.MisleadingOutput.NewRingBayMovesNoPointAddress` |
+| A reboot of both masters under a wrong time source shortens the outage's gap | The logs hold no raw clock | `simulation.HistoryClock.RebootUnderAWrongTimeSourceIsAGapWhereverTheClocksResume` |
+
+**Not reproduced,** and so without a test:
+
+- A deadline counted from up to 0.14 ms after the last required frame, in two seeds that [now pass](../sweeps-of-the-fault-rule.md). The same violation, by 6 µs, shows in
+  `SteppedClocks.RefuseNoFaultOnceALargeStepIsTrusted`, where a line is faulted at the same tick in original and in repeated time. None showed in 335 further campaign runs.
+- A master's crash within a second of its refusal [left a short gap](needless-gap-beside-a-restarting-standby.md), once on 32 machines. That run was not repeated.

@@ -1,0 +1,82 @@
+// See journal/bugs/large-stations-exceed-fixed-capacities.md.
+
+#include "node/area_harness/area_harness.hpp"
+#include "operations/admin/status_json.hpp"
+#include "support/expected_failure.hpp"
+#include "support/hub_grid.hpp"
+
+namespace wabp {
+namespace {
+
+/// An area whose hub has `bus_count` buses of `line_count` lines each, 1.5 s after a joint start.
+class HubArea : public AreaHarness {
+ public:
+  explicit HubArea(int line_count, int bus_count = 1) : AreaHarness(make_scenario(line_count, bus_count)) {}
+
+  Host& get_hub() { return get_host(std::ranges::find(plan.nodes, "Hub", &PlanNode::name)->id); }
+
+  /// Returns why the holder's zones are unhealthy.
+  std::set<std::string> list_health_causes() {
+    std::set<std::string> causes;
+    for (const UnprotectedZone& zone :
+         find_unprotected_zones(get_host(get_holder()).master_config, get_status(get_holder()))) {
+      if (zone.health != kHealthy) {
+        causes.emplace(zone.health);
+      }
+    }
+    return causes;
+  }
+
+ private:
+  static Scenario make_scenario(int line_count, int bus_count) {
+    return parse_scenario("duration_ms = 60000\n" + write_hub_grid(get_directory(), line_count, bus_count), "hub.toml");
+  }
+
+  static const TemporaryDirectory& get_directory() {
+    static const TemporaryDirectory kDirectory;
+    return kDirectory;
+  }
+};
+
+TEST(LargeStation, ZonesReadProtectedSoonAfterAStart) {
+  EXPECT_THAT(HubArea(14).list_health_causes(), testing::IsEmpty());
+  EXPECT_THAT(HubArea(63).list_health_causes(),
+              has_known_bug("a large substation's zones read unprotected for seconds after a start", testing::IsEmpty(),
+                            testing::ElementsAre("missing_frames")));
+}
+
+TEST(LargeStation, BlockOfOneBreakerLeavesTheOtherZonesHealthy) {
+  const auto block_breaker = [](int line_count) {
+    HubArea hub(line_count);
+    for (int count = 0; count < 50 && !hub.list_health_causes().empty(); ++count) {
+      hub.run_for(100ms);
+    }
+    EXPECT_THAT(hub.list_health_causes(), testing::IsEmpty());
+    const TerminalId breaker = hub.get_hub().substation_config.terminals.front().id;
+    EXPECT_EQ(hub.submit_order(hub.get_holder(), {.scope = OrderScope::breaker, .target = to_underlying(breaker)}),
+              OrderResult::accepted);
+    hub.run_for(1s);
+    return hub.list_health_causes();
+  };
+  EXPECT_THAT(block_breaker(12), testing::IsEmpty());
+  EXPECT_THAT(block_breaker(36), has_known_bug("one block in a large substation makes its other zones read unhealthy",
+                                               testing::IsEmpty(), testing::ElementsAre("orders_unknown")));
+}
+
+// The new process evaluates each reading of the snapshot while neither process sends. One takes about 1.3 us.
+TEST(LargeStation, ReplacementEvaluatesFewReadingsBeforeItSends) {
+  constexpr std::size_t kMaxReadingCount = 5000;
+  const auto count_readings = [](int line_count) {
+    HubArea area(line_count);
+    AreaHarness::Host& hub = area.get_hub();
+    const SubstationSnapshot snapshot =
+        dynamic_cast<Substation&>(*hub.process).make_snapshot(hub.source->take_measurements());
+    return snapshot.measurements.size() * snapshot.layout.terminals.size();
+  };
+  EXPECT_LE(count_readings(8), kMaxReadingCount);
+  EXPECT_THAT(count_readings(36), has_known_bug("a reload interrupts a large substation", testing::Le(kMaxReadingCount),
+                                                testing::Le(37U * 500)));
+}
+
+}  // namespace
+}  // namespace wabp

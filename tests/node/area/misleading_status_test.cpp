@@ -1,0 +1,110 @@
+// See journal/bugs/points-are-wrong-with-good-quality.md.
+
+#include "node/area_harness/area_harness.hpp"
+#include "operations/admin/area_summary.hpp"
+#include "operations/admin/status_json.hpp"
+#include "support/expected_failure.hpp"
+
+namespace wabp {
+namespace {
+
+class MisleadingStatus : public testing::Test, protected AreaHarness {
+ protected:
+  MisleadingStatus() : AreaHarness("[[event]]\nat_ms = 3000\naction = 'fault'\nname = 'f'\ntype = 'abc'\n") {}
+
+  /// Returns the summary of the answers of `masters`.
+  OrderedJson summarize_masters(const std::vector<NodeId>& masters) {
+    std::vector<OrderedJson> statuses;
+    MasterDaemonConfig config;
+    for (const NodeId master : masters) {
+      const NodeId peer = get_peer_master(area, master);
+      config = {.master = get_host(master).master_config};
+      config.runtime.peers.push_back({.id = peer, .name = get_host(peer).master_config.name});
+      statuses.push_back(make_status_json(AreaCatalog(config), get_status(master)));
+    }
+    return summarize_area(AreaCatalog(config), statuses);
+  }
+
+  void cut_path(NodeId first, NodeId second) { extra_delays[{first, second}] = extra_delays[{second, first}] = 1h; }
+
+  /// Kills the holder just before the fault's frames arrive. Returns its `host_loss_on_time`, and the number of trips.
+  std::pair<bool, std::size_t> lose_holder(Duration extra_outbound_delay) {
+    for (const NodeId master : area.masters) {
+      for (const NodeId substation : area.substations) {
+        extra_delays[{master, substation}] = extra_outbound_delay;
+      }
+    }
+    run_for(3003ms);
+    const NodeId holder = get_holder();
+    const bool is_promised = summarize_masters({holder})["host_loss_on_time"].get<bool>();
+    kill_node(holder);
+    run_for(100ms);
+    return {is_promised, count_remote_trips()};
+  }
+};
+
+TEST_F(MisleadingStatus, HolderCreditsThePathsOfItsPeer) {
+  std::vector<NodeId> others = area.substations;
+  std::erase_if(others, [&](NodeId node) { return std::ranges::count(area.witnesses, node) > 0; });
+  // The cut substations share no zone, so one master has all frames of each.
+  const auto is_separate = [&](NodeId node) {
+    return std::ranges::none_of(plan.zones, [&](const ZoneConfig& zone) {
+      return std::ranges::count(zone.terminals, node, &ZoneTerminal::substation) > 0 &&
+             std::ranges::count(zone.terminals, others.front(), &ZoneTerminal::substation) > 0;
+    });
+  };
+  const auto separate_substation = std::ranges::find_if(others, is_separate);
+  ASSERT_NE(separate_substation, others.end());
+  cut_path(area.masters[0], others.front());
+  cut_path(area.masters[1], *separate_substation);
+  run_for(2s);
+  ASSERT_EQ(summarize_masters({area.masters[0], area.masters[1]})["unprotected_zones"].size(), 0);
+  const OrderedJson summary = summarize_masters({get_holder()});
+  std::set<std::string> causes;
+  for (const OrderedJson& zone : summary["unprotected_zones"]) {
+    causes.insert(zone["health"].get<std::string>());
+  }
+  EXPECT_THAT(causes,
+              has_known_bug("the holder alone reads zones unprotected that trip through its peer", testing::IsEmpty(),
+                            testing::Each(testing::AnyOf("missing_frames", "no_timely_path"))));
+}
+
+TEST_F(MisleadingStatus, HostLossIsOnTimeOnSymmetricPaths) { EXPECT_THAT(lose_holder(0ms), testing::Pair(true, 2U)); }
+
+TEST_F(MisleadingStatus, HostLossIsOnTimeOnAsymmetricPathsIfTheStatusSaysSo) {
+  EXPECT_THAT(lose_holder(6ms), has_known_bug("host_loss_on_time ignores the delay from the masters",
+                                              testing::AnyOf(testing::Pair(false, testing::_), testing::Pair(true, 2U)),
+                                              testing::Pair(true, 0U)));
+}
+
+TEST_F(MisleadingStatus, BreakerFailureZoneWithOtherBreakersAtItsSubstationReadsUnprotected) {
+  Host& station = get_host(area.substations.front());
+  kill_node(station.id);
+  ZoneConfig& zone = *std::ranges::find_if(station.substation_config.zones, [&](const ZoneConfig& candidate) {
+    return candidate.kind == ZoneKind::breaker_failure && candidate.terminals.front().substation == station.id;
+  });
+  zone.breakers.erase(std::ranges::find(zone.breakers, station.id, &ZoneTerminal::substation));
+  start_node(station.id);
+  run_for(2s);
+  const OrderedJson summary = summarize_masters({area.masters[0], area.masters[1]});
+  std::vector<ZoneId> unprotected_zones;
+  for (const OrderedJson& row : summary["unprotected_zones"]) {
+    unprotected_zones.push_back(row["zone_id"]);
+  }
+  EXPECT_THAT(unprotected_zones, has_known_bug("the dry run ignores a breaker-failure zone's breakers",
+                                               testing::ElementsAre(zone.id), testing::IsEmpty()));
+}
+
+TEST_F(MisleadingStatus, ShadowModeOfOneZoneRaisesTheAlarmOfShadowMode) {
+  const OperatorOrder order{
+      .action = OrderAction::shadow_on, .scope = OrderScope::zone, .target = to_underlying(plan.zones.front().id)};
+  ASSERT_EQ(submit_order(get_holder(), order), OrderResult::accepted);
+  run_for(300ms);
+  const AlarmSet alarms = get_status(get_holder()).alarms;
+  EXPECT_THAT(std::pair(alarms.contains(Alarm::shadow_mode), alarms.contains(Alarm::operator_block)),
+              has_known_bug("a zone's shadow mode raises operator_block", testing::Pair(true, false),
+                            testing::Pair(false, true)));
+}
+
+}  // namespace
+}  // namespace wabp

@@ -1,0 +1,86 @@
+// See journal/bugs/points-are-wrong-with-good-quality.md.
+
+#include "operations/outstation/outstation_server.hpp"
+#include "support/expected_failure.hpp"
+
+namespace wabp {
+namespace {
+
+class PointQuality : public OutstationServer {
+ protected:
+  /// Returns the values of the events with good quality that `point` has had since the last call.
+  std::vector<bool> read_valid_values(PointAddress point) {
+    std::vector<bool> values;
+    for (const auto& [event_address, quality] : read_events()) {
+      if (std::cmp_equal(event_address, point) && quality <= 1) {
+        values.push_back(quality == 1);
+      }
+    }
+    return values;
+  }
+};
+
+TEST_F(PointQuality, LockoutDoesNotEndWhenItsSubstationIsCutOff) {
+  const PointAddress point = get_address(kLoggedZone, ZoneSignal::zone_locked_out);
+  start_server();
+  status.substations[0].cores.add_condition(CoreCondition::locked_out, 0, 1);
+  publish_status();
+  ASSERT_THAT(read_valid_values(point), testing::ElementsAre(true));
+  status.substations[0].is_reachable = false;
+  publish_status();
+  EXPECT_THAT(read_valid_values(point), has_known_bug("a lockout's point clears when its substation is cut off",
+                                                      testing::IsEmpty(), testing::ElementsAre(false)));
+}
+
+TEST_F(PointQuality, SubstationsAlarmDoesNotEndWhenItIsCutOff) {
+  const PointAddress point = get_address(Alarm::trip_output_failed);
+  start_server();
+  status.substations[0].alarms.raise_if(Alarm::trip_output_failed, true);
+  publish_status();
+  ASSERT_THAT(read_valid_values(point), testing::ElementsAre(true));
+  status.substations[0].is_reachable = false;
+  publish_status();
+  EXPECT_THAT(read_valid_values(point), has_known_bug("an alarm's point clears when its substation is cut off",
+                                                      testing::IsEmpty(), testing::ElementsAre(false)));
+}
+
+TEST_F(PointQuality, BlockDoesNotEndShadowMode) {
+  const PointAddress point = get_address(kLoggedZone, ZoneSignal::zone_in_shadow_mode);
+  start_server();
+  status.active_orders = {{.action = OrderAction::shadow_on}};
+  status.alarms.raise_if(Alarm::shadow_mode, true);
+  publish_status();
+  ASSERT_THAT(read_valid_values(point), testing::ElementsAre(true));
+  status.active_orders.push_back({.scope = OrderScope::breaker, .target = 1});
+  status.alarms.raise_if(Alarm::operator_block, true);
+  publish_status();
+  EXPECT_THAT(read_valid_values(point), has_known_bug("a block clears the point zone_in_shadow_mode",
+                                                      testing::IsEmpty(), testing::ElementsAre(false)));
+}
+
+TEST_F(PointQuality, FirstSampleAfterAPauseDoesNotReportTheAreaUnprotected) {
+  start_server();
+  const MasterAuthorityStatus before_pause = status.authority;
+  // The resumed master has lost authority, and has not yet heard that its peer holds it.
+  status.authority = {.epoch = before_pause.epoch};
+  publish_status(1500ms);
+  status.authority = {.epoch = Epoch{9}, .is_healthy = true, .is_peer_healthy = true};
+  publish_status();
+  EXPECT_THAT(read_valid_values(get_address(AreaSignal::area_unprotected)),
+              has_known_bug("a resumed holder reports the area unprotected", testing::Each(false),
+                            testing::ElementsAre(true, false)));
+}
+
+TEST_F(PointQuality, TripThatIsFirstUnconfirmedAndThenLatePulsesOnce) {
+  start_server();
+  feed.add_own_entry(make_decision_entry(kPrimary, 5));
+  publish_status();
+  publish_status(1s);
+  feed.add_own_entry(OutcomeEntry{kPrimary, make_numbered_decision(5).window, Outcome::late});
+  publish_status();
+  publish_status(1s);
+  EXPECT_THAT(read_valid_values(get_address(kLoggedZone, ZoneSignal::trip_missed)), testing::ElementsAre(true, false));
+}
+
+}  // namespace
+}  // namespace wabp

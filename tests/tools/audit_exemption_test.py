@@ -1,0 +1,110 @@
+"""Plants a violation just outside the cause of each exemption of tools/audit.
+
+See journal/bugs/audit-excuses-too-much.md.
+"""
+
+import json
+import tomllib
+import unittest
+from collections import defaultdict
+from types import SimpleNamespace
+from typing import Any
+
+from audit.formats import MILLISECOND, Window
+from audit.history import CONFIG_MISMATCH, History
+from audit.random_scenario import generate_scenario
+from audit.rows import check_filters, find_row_errors
+from audit.status import list_symptoms
+from audit.timeline import NEVER, Timeline
+from expected_failure import assert_known_bug
+
+INCEPTION = 5000 * MILLISECOND
+WINDOW = Window(0, 1, INCEPTION)
+
+
+class ScriptedHistory(History):
+    """A run with one fault on the line between `west` and `east`, which both ends trip."""
+
+    def __init__(self) -> None:
+        Timeline.__init__(self, SimpleNamespace(node_names=["west", "east"], started_at=0, ended_at=20 * INCEPTION), [])
+        self.zones = [SimpleNamespace(id=0, area=0, name="line", breakers=[
+            SimpleNamespace(substation=node, terminal=node) for node in (0, 1)])]
+        self.faults = [SimpleNamespace(zone=0, periods=[SimpleNamespace(start=INCEPTION, end=INCEPTION + 50_000_000)])]
+        self.trips = [SimpleNamespace(breaker=breaker, time=INCEPTION + 10 * MILLISECOND) for breaker in (0, 1)]
+        self.scenario = {"network": {"delay_ms": [2, 6]}}
+        self.trip_delays = defaultdict(int)
+        self.epoch_masters, self.new_areas, self.final_rows, self.commands = {}, {}, [], []
+        self.rollout_span = (NEVER, NEVER)
+        self.is_random, self.watchdog_pause_count = False, 0
+
+    def start_rollout(self) -> None:
+        self.new_areas, self.rollout_span = {0: 1}, (0, NEVER)
+
+
+def make_row(outcome: str, **members: Any) -> dict[str, Any]:
+    return {"id": "0-1-5000", "area": 0, "outcome": outcome, "reason": None, "conflict": False, "latency_ms": None,
+            "master": None, "executed_substations": [], "missing_substations": []} | members
+
+
+class AuditExemptionTest(unittest.TestCase):
+    def setUp(self) -> None:
+        self.history = ScriptedHistory()
+
+    def list_row_errors(self, row: dict[str, Any]) -> list[str]:
+        answer = {"source": "area0-primary", "complete": True}
+        return list(find_row_errors(self.history, answer, row, {WINDOW: {"west", "east"}}))
+
+    def list_alarm_symptoms(self, alarm: str) -> set[str]:
+        area = {"alarms": [{"alarm": alarm, "nodes": ["west"]}], "unprotected_zones": [], "unsaved_decisions": 0}
+        return list_symptoms(self.history, {"started_at": 18 * INCEPTION, "ended_at": 18 * INCEPTION}, area)
+
+    def test_complete_answer_must_not_refuse_a_tripped_fault_of_a_moving_zone(self) -> None:
+        row = make_row("refused", reason="missing_frames")
+        errors = ["is of a fault that was tripped; the final answer lacks that row"]
+        self.assertEqual(self.list_row_errors(row), errors)
+        self.history.start_rollout()
+        assert_known_bug("a moving zone excuses any row", self.list_row_errors(row), expected=errors, symptom=[])
+
+    def test_interrupted_trip_must_not_name_substations_that_sent_every_signal(self) -> None:
+        row = make_row("late", reason="past_deadline", missing_substations=["west"])
+        errors = ["names ['west'] as missing, which executed"]
+        self.assertEqual(self.list_row_errors(row), errors)
+        assert_known_bug("a row's own reason excuses it", self.list_row_errors(row | {"reason": "interrupted"}),
+                         expected=errors, symptom=[])
+
+    def test_area_filter_must_keep_the_rows_of_a_zone_that_moves_later(self) -> None:
+        self.history.exports = {"rows": [make_row("on_time")], "filters": [
+            {"option": "--area", "value": 0, "stdout": json.dumps({"decisions": []})}]}
+        errors = ["the filter --area 0 differs in the rows ['0-1-5000']"]
+        self.assertEqual(list(check_filters(self.history)), errors)
+        self.history.new_areas, self.history.rollout_span = {0: 1}, (10 * INCEPTION, NEVER)
+        assert_known_bug("--area is not checked for a zone that ever moves", list(check_filters(self.history)),
+                         expected=errors, symptom=[])
+
+    def test_long_paths_explain_no_failure_of_the_second_network(self) -> None:
+        symptoms = {"the alarm network_b_failed for west"}
+        self.assertEqual(self.list_alarm_symptoms("network_b_failed"), symptoms)
+        self.history.scenario["network"]["delay_ms"] = [2, 8]
+        assert_known_bug("paths over 7.5 ms excuse network_b_failed", self.list_alarm_symptoms("network_b_failed"),
+                         expected=symptoms, symptom=set())
+
+    def test_rejected_command_explains_a_mismatch_only_for_60_seconds(self) -> None:
+        self.history.start_rollout()
+        symptoms = {"the alarm config_mismatch for west"}
+        self.assertEqual(self.list_alarm_symptoms("config_mismatch"), symptoms)
+        self.history.commands = [SimpleNamespace(verdict=CONFIG_MISMATCH, time=INCEPTION, substation=0)]
+        assert_known_bug("one rejected command excuses config_mismatch for ever",
+                         self.list_alarm_symptoms("config_mismatch"), expected=symptoms, symptom=set())
+
+    def test_backup_profile_kills_substations(self) -> None:
+        targets = {event["target"] for seed in range(100)
+                   for event in tomllib.loads(generate_scenario(seed, "backup", 10))["event"]
+                   if event["action"] == "kill"}
+        master_targets = {target for target in targets if target.startswith(("area", "holder", "standby", "masters"))}
+        self.assertTrue(master_targets)
+        assert_known_bug("the profile backup kills no substation", bool(targets - master_targets),
+                         expected=True, symptom=False)
+
+
+if __name__ == "__main__":
+    unittest.main()
