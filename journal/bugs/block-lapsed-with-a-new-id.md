@@ -10,4 +10,4 @@
 
 **Cost:** A few bytes in the files of the changed zones.
 
-**Tests:** `StationOrderTest.BlockBetweenThePlanAndItsDeploymentFollowsTheBreaker`, `StationOrderTest.RolloutTakesABlockToABreakerWithANewId`, `SuccessorOrderTest.*` and `Lineage.*`.
+**Tests:** `StationOrderTest.BlockBetweenThePlanAndItsDeploymentFollowsTheBreaker`, `StationOrderTest.RolloutTakesABlockToABreakerWithANewId`, `StationOrderTest.BlockOfABreakerWithANewIdOutlastsAnAbort`, `SuccessorOrderTest.*` and `Lineage.*`.

@@ -31,6 +31,41 @@ std::vector<OperatorOrder> list_predecessor_orders(const ZoneConfig& zone, const
   return orders;
 }
 
+/// Returns `order` for each predecessor of its target that `zones` have, unless it binds that already. `masters` have
+/// the files for which it was made.
+std::vector<OperatorOrder> list_unbound_predecessors(const MasterClients& masters, const OperatorOrder& order,
+                                                     const std::vector<ZoneConfig>& zones) {
+  std::vector<OperatorOrder> predecessors;
+  for (const MasterClient& master : masters) {
+    for (const ZoneConfig& zone : master.get_catalog().get_master().zones) {
+      std::ranges::copy(list_predecessor_orders(zone, order), std::back_inserter(predecessors));
+    }
+  }
+  // The id of a removed breaker may return beside its successor.
+  std::erase_if(predecessors, [&](const OperatorOrder& predecessor) {
+    return order.scope == OrderScope::breaker && std::ranges::any_of(masters, [&](const MasterClient& master) {
+             return master.get_catalog().has_terminal(TerminalId{predecessor.target});
+           });
+  });
+  std::map<std::uint32_t, OperatorOrder> orders;
+  for (const OperatorOrder& predecessor : predecessors) {
+    const std::optional<TargetLocation> location = find_target_location(predecessor, zones);
+    const std::uint32_t generation = get_target_generation(predecessor, zones);
+    if (location && generation <= predecessor.zone_generation &&
+        !list_bound_targets(order, zones).contains(predecessor.target)) {
+      orders[predecessor.target] = {.action = order.action,
+                                    .scope = order.scope,
+                                    .target = predecessor.target,
+                                    .reason = order.reason,
+                                    .location = location,
+                                    .zone_generation = generation};
+    }
+  }
+  predecessors.clear();
+  std::ranges::transform(orders, std::back_inserter(predecessors), [](const auto& entry) { return entry.second; });
+  return predecessors;
+}
+
 /// Lifts the inherited orders of one area.
 class InheritedOrderLifter {
  public:
@@ -167,35 +202,49 @@ class InheritedOrderLifter {
 
 std::optional<std::string> find_running_predecessor(const MasterClients& masters, const OrderRecipients& recipients,
                                                     const OperatorOrder& order) {
-  std::vector<OperatorOrder> predecessors;
-  for (const MasterClient& master : masters) {
-    for (const ZoneConfig& zone : master.get_catalog().get_master().zones) {
-      std::ranges::copy(list_predecessor_orders(zone, order), std::back_inserter(predecessors));
-    }
-  }
-  // The id of a removed breaker may return beside its successor.
-  std::erase_if(predecessors, [&](const OperatorOrder& predecessor) {
-    return order.scope == OrderScope::breaker && std::ranges::any_of(masters, [&](const MasterClient& master) {
-             return master.get_catalog().has_terminal(TerminalId{predecessor.target});
-           });
-  });
   for (const auto& [master, running, error] : recipients) {
-    if (!running) {
-      continue;
-    }
-    const std::vector<ZoneConfig>& zones = running->config.master.zones;
-    for (OperatorOrder predecessor : predecessors) {
-      const std::uint32_t generation = get_target_generation(predecessor, zones);
-      if (generation <= std::exchange(predecessor.zone_generation, generation) &&
-          list_bound_targets(predecessor, zones).contains(predecessor.target) &&
-          !list_bound_targets(order, zones).contains(predecessor.target)) {
-        return fmt::format(
-            "{} runs earlier files, in which its plant belongs to {} {}. Give the order for that, with those files",
-            master->get_name(), get_name(order.scope), format_order_target(running->catalog, predecessor));
-      }
+    if (const auto predecessors = running ? list_unbound_predecessors(masters, order, running->config.master.zones)
+                                          : std::vector<OperatorOrder>();
+        !predecessors.empty()) {
+      return fmt::format(
+          "{} runs earlier files, in which its plant belongs to {} {}. Give the order for that, with those files",
+          master->get_name(), get_name(order.scope), format_order_target(running->catalog, predecessors.front()));
     }
   }
   return std::nullopt;
+}
+
+OrderReport inhibit_former_targets(const MasterClients& masters, const MasterClients& former_masters,
+                                   const OperatorOrder& order, const OperatorKey& key, Duration timeout) {
+  OrderReport report{.is_confirmed = true};
+  std::set<AreaId> areas;
+  for (const MasterClient& former : former_masters) {
+    const AreaId area = former.get_catalog().get_area().id;
+    const auto planned =
+        std::ranges::find(masters, area, [](const MasterClient& master) { return master.get_catalog().get_area().id; });
+    if (planned == masters.end() || !areas.insert(area).second) {
+      continue;
+    }
+    for (OperatorOrder predecessor :
+         list_unbound_predecessors(masters, order, former.get_catalog().get_master().zones)) {
+      predecessor.area = area;
+      const std::set<std::uint32_t> successors =
+          list_bound_targets(predecessor, planned->get_catalog().get_master().zones);
+      // The abort itself takes back the orders on plant that has left the area.
+      if (!successors.contains(order.target)) {
+        continue;
+      }
+      if (successors.size() > 1 || !execute_order(masters, predecessor, key, timeout).is_confirmed) {
+        report.is_confirmed = false;
+        report.text += fmt::format(
+            "NOT confirmed for the files that `wabp rollout abort` returns to, in which its plant belongs to {} {}. "
+            "Give "
+            "the order again after `commit`, or give it for that with the former files.\n",
+            get_name(order.scope), format_order_target(former.get_catalog(), predecessor));
+      }
+    }
+  }
+  return report;
 }
 
 OrderReport lift_inherited_orders(const MasterClients& masters, const OrderRecipients& recipients,

@@ -120,15 +120,31 @@ TEST_F(StationOrderTest, RolloutTakesABlockToABreakerWithANewId) {
   restart_nodes();
   run_order("run", {"block", "--breaker", "CB2"}, 0);
   run_order("run", {"block", "--zone", "breaker of CB2"}, 0);
+  exchange_tie_lines("run");
   add_fourth_breaker();
   revise_plan("run");
-  exchange_tie_lines("run");
+  run_order("run", {"rollout", "begin"}, 0);
+  expect_zone_inhibition("breaker of CB2", "rollout_awaits_files");
   deploy_with_rollout();
   expect_blocks(testing::IsSupersetOf({"1 Aldwick/CB2", "1 breaker of CB2"}));
   run_order("run", {"unblock", "--breaker", "CB2"}, 0);
   expect_zone_inhibition("L4", "");
   expect_zone_inhibition("L1", "");
   expect_zone_inhibition("breaker of CB2", "operator_block");
+}
+
+TEST_F(StationOrderTest, BlockOfABreakerWithANewIdOutlastsAnAbort) {
+  write_plan("run");
+  start_with_copy();
+  exchange_tie_lines("run");
+  add_fourth_breaker();
+  revise_plan("run");
+  run_order("run", {"rollout", "begin"}, 0);
+  restart_nodes();
+  run_order("run", {"block", "--zone", "breaker of CB1"}, 0);
+  install_configs_from_copy();
+  restart_nodes();
+  expect_zone_inhibition("breaker of CB1", "operator_block");
 }
 
 TEST_F(StationOrderTest, SeparatedBusbarsInheritTheOrdersAndAreLiftedOneByOne) {

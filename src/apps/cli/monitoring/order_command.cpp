@@ -1,5 +1,6 @@
 #include "apps/cli/monitoring/common_options.hpp"
 #include "common/core/errors.hpp"
+#include "operations/monitor/inherited_orders.hpp"
 #include "operations/monitor/order_distribution.hpp"
 #include "operations/monitor/rollout_directory.hpp"
 #include "platform/config/config_file.hpp"
@@ -62,6 +63,12 @@ OrderReport send_order(const OrderOptions& options, const OperatorKey& key, Oper
   order.operator_name.assign(key.name.begin(), key.name.end());
   order.location = target.location;
   order.zone_generation = target.generation;
+  if (report.is_confirmed && is_inhibiting(order.action)) {
+    const OrderReport former = inhibit_former_targets(masters, find_running_masters(options.path), order, key,
+                                                      from_milliseconds(options.timeout_ms));
+    report.is_confirmed = former.is_confirmed;
+    report.text += former.text;
+  }
   fmt::print("{}", report.text);
   return report;
 }
