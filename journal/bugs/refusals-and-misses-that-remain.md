@@ -12,9 +12,10 @@ is refused without any other event, and one at 50% trips. That is the known limi
 |---|---|---|
 | That limit | One core cannot tell such a fault from its own failure | `simulation.KnownMisses.OneCoreRefusesAFaultNextToAnEndWithoutInfeed` |
 | A line fault is refused as `alignment_unverified` beside a failed VT, or with an open end | Nothing proves that the ends' clocks agree | `simulation.KnownMisses.FaultIsRefusedBesideAFailedVt`, `FaultIsRefusedOnARadialLineWithAnOpenEnd` |
+| Stations with listed switches miss about 1.5% of their faults. In `stations` 49500, a double busbar's fault of 27 ohm is refused a second after two breakers opened elsewhere | Not traced. It trips with either breaker alone open, and the case needs no saturation, loss or wrong position | `simulation.RemainingLimits.ResistiveFaultOfADoubleBusbarTripsAfterTwoBreakersOpenedElsewhere` |
 | A phase shifter's fault with two infeeds is refused | Its angle has not been measured | `replay.SecondCores/UnmeasuredTapTwoCoreTest.FaultWithTwoInfeedsTripsAtAnUnverifiedAngle/true` |
 
 **Not reproduced,** and so without a test:
 
 - One kill of the holder's process in mid-decision was refused as `window_closed` on real processes, and its record is lost. `wabp campaign --class holder_crash --substations 8 16 --seed 7070101 --runs 60` had 3,000 of 3,000 faults on time.
-- Earlier builds had 27 further rows for 150 dead-station faults, a first row after 350 ms during a swing, and a gap of 385 ms at a grid change. They were not tried again.
+- Earlier builds had 27 further rows for 150 dead-station faults, a first row after 350 ms during a swing, and a gap of 385 ms at a grid change. Six bolted bus faults of dead stations, in generated grids of 20 substations, each gave one row. The other two were not tried again.

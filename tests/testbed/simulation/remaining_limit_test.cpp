@@ -74,5 +74,26 @@ TEST(RemainingLimits, LateSubstationFollowsAHandoverAfterMostWitnessesWereReplac
                                                      FaultOutcome::on_time, FaultOutcome::late));
 }
 
+// See journal/bugs/refusals-and-misses-that-remain.md.
+TEST(RemainingLimits, ResistiveFaultOfADoubleBusbarTripsAfterTwoBreakersOpenedElsewhere) {
+  const auto simulate_fault = [](std::string_view second_switch_event) {
+    const SimulatedRun run = simulate_remaining_limit(fmt::format(R"(
+seed = 49500
+duration_ms = 1690
+grid = {{areas = 2, substations = 30, station_layouts = "mixed"}}
+event = [{{at_ms = 300, action = "switch", name = "feeder at bus s0002 230kV", state = "open"}}, {}
+         {{at_ms = 1690, action = "fault", element_name = "node s0001 230kV S3", type = "ag", resistance_ohm = 27}}]
+)",
+                                                                  second_switch_event));
+    EXPECT_THAT(format_violations(run.report), testing::IsEmpty());
+    return std::pair(run.report.faults.at(0).outcome, run.report.faults.at(0).refusal_reason);
+  };
+  const auto is_on_time = testing::Pair(FaultOutcome::on_time, std::nullopt);
+  EXPECT_THAT(simulate_fault(""), is_on_time);
+  EXPECT_THAT(simulate_fault(R"({at_ms = 600, action = "switch", name = "s0001 345kV CB3", state = "open"},)"),
+              has_known_bug("a double busbar's fault is refused after switching elsewhere", is_on_time,
+                            testing::Pair(FaultOutcome::refused, RefusalReason::contradictory_evidence)));
+}
+
 }  // namespace
 }  // namespace wabp
