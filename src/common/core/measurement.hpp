@@ -93,10 +93,16 @@ struct TerminalMeasurement : CoreMeasurement {
   bool has_position = true;
   /// Bit `index`: a valid position input reads TerminalConfig::disconnectors[`index`] as open.
   std::uint8_t open_disconnectors = 0;
+  /// Bit `index`: that disconnector has no input, or its position is missing, invalid or intermediate.
+  std::uint8_t unknown_disconnectors = 0;
   /// In a double busbar, StationMonitor sets it to the index of the busbar whose VT the terminal uses.
   std::optional<std::uint32_t> voltage_bus_index;
   TripInputs trip_inputs{};
 };
+
+/// A terminal before any input has been applied.
+inline constexpr TerminalMeasurement kTerminalWithoutPositions{.has_position = false,
+                                                               .unknown_disconnectors = UINT8_MAX};
 
 /// One substation's instrument readings for one tick, in the order of SubstationConfig::buses and ::terminals.
 struct Measurement {

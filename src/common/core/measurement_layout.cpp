@@ -26,7 +26,7 @@ MeasurementLayout get_layout(const SubstationConfig& config) {
 
 Measurement make_empty_measurement(const MeasurementLayout& layout) {
   return {.buses = std::vector<BusMeasurement>(layout.buses.size()),
-          .terminals = std::vector(layout.terminals.size(), TerminalMeasurement{.has_position = false})};
+          .terminals = std::vector(layout.terminals.size(), kTerminalWithoutPositions)};
 }
 
 void copy_shared_readings(const Measurement& source, const MeasurementLayout& source_layout, Measurement& target,

@@ -213,7 +213,8 @@ struct MonitorState {
   bool operator==(const MonitorState&) const = default;
 };
 
-/// Bit `index`: the trip omits ZoneConfig::busbar_breakers[`index`], which is on a healthy busbar.
+/// Bit `index`: the trip omits ZoneConfig::busbar_breakers[`index`], which is on a healthy busbar. In the evidence
+/// of a dead-station stage, it is DeadStationReport::omitted_breakers of the record's substation.
 struct OmittedBreakers {
   std::uint32_t mask = 0;
 

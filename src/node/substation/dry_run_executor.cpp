@@ -112,6 +112,9 @@ std::optional<DryRunVerdict> DryRunExecutor::find_evidence_error(const LocalZone
   if (least_core_count < (zone.config->kind == ZoneKind::bus || zone.config->ends ? 2U : 1U)) {
     return DryRunVerdict{Verdict::rule_not_satisfied, least_core_count == 0};
   }
+  if (station_.monitor.lacks_positions(zone.config->id)) {
+    return DryRunVerdict{Verdict::position_unproven};
+  }
   return std::nullopt;
 }
 

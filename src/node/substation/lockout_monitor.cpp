@@ -29,8 +29,12 @@ void LockoutMonitor::add_measurement(const Measurement& measurement) {
       continue;
     }
     const TerminalMeasurement& reading = measurement.terminals[breaker.terminal_index];
+    // A stuck pole conducts although the breaker has not been closed, and a failed core can read 0.
+    const auto conducts = [&](const CoreMeasurement& core) {
+      return core.is_valid && get_min_magnitude(core.current) > breaker.detector_pu;
+    };
     const bool has_current =
-        reading.is_valid && reading.is_metered && get_max_magnitude(reading.current) > breaker.detector_pu;
+        reading.is_metered && (conducts(reading) || (reading.second_core && conducts(*reading.second_core)));
     const bool is_closed = reading.has_position ? reading.is_breaker_closed : has_current;
     breaker.has_state = reading.has_position || has_current;
     breaker.closed_duration = is_closed ? breaker.closed_duration + 1ms : Duration{};

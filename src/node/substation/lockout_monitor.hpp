@@ -25,7 +25,7 @@ class LockoutMonitor {
     TerminalId id{};
     /// In SubstationConfig::terminals.
     std::size_t terminal_index = 0;
-    /// Without a position, a larger current shows that the breaker is closed.
+    /// Without a position, a larger current in every pole shows that the breaker is closed.
     double detector_pu = 0;
     /// Since the latest trip or the start.
     Duration closed_duration{};

@@ -41,6 +41,15 @@ void visit_readings(Value& value, const auto& visit) {
   }
 }
 
+/// These fields follow all others, because the snapshots of release 0.7.0 and earlier end before them.
+void visit_positions(auto& measurement, const auto& visit) {
+  for (auto& terminal : measurement.terminals) {
+    visit(terminal.has_position);
+    visit(terminal.open_disconnectors);
+    visit(terminal.unknown_disconnectors);
+  }
+}
+
 /// Returns the size that the readings need.
 [[gnu::flatten]] std::size_t write_readings(const Measurement& measurement, std::span<std::uint8_t> buffer) {
   Encoder encoder(buffer);
@@ -52,6 +61,7 @@ void visit_readings(Value& value, const auto& visit) {
                               encoder.write(static_cast<float>(value.imag()));
                             },
                             [&](const std::optional<CoreMeasurement>& core) { encoder.write(core.has_value()); }});
+  visit_positions(measurement, [&](auto value) { encoder.write(value); });
   return encoder.get_size();
 }
 
@@ -86,6 +96,15 @@ bool unpack_measurement(const PackedMeasurement& packed, Measurement& measuremen
                                            core = decoder.read_value<bool>() ? std::optional(CoreMeasurement{})
                                                                              : std::nullopt;
                                          }});
+  if (decoder.is_at_end()) {
+    for (TerminalMeasurement& terminal : measurement.terminals) {
+      terminal.has_position = false;
+      terminal.open_disconnectors = 0;
+      terminal.unknown_disconnectors = UINT8_MAX;
+    }
+  } else {
+    visit_positions(measurement, [&](auto& value) { decoder.read(value); });
+  }
   return decoder.is_valid() && decoder.is_at_end();
 }
 

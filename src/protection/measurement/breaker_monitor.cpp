@@ -399,10 +399,11 @@ bool BreakerMonitor::update_paused_timer(Tick tick, const BreakerConditions& con
 
 BreakerMonitor::ReturnedCurrent BreakerMonitor::classify_returned_current(const ThreePhase& current,
                                                                           const BreakerConditions& conditions) const {
-  const PhaseSet poles = find_overcurrent_poles(current, conditions);
+  // Only its position would show that the breaker has not reclosed onto a faulted bus, and that input may have failed.
   if (!window_start_ || !conditions.voltage) {
-    return poles.any() && conditions.is_bus_unbalanced ? ReturnedCurrent::tripped_fault : ReturnedCurrent::unknown;
+    return ReturnedCurrent::unknown;
   }
+  const PhaseSet poles = find_overcurrent_poles(current, conditions);
   Phasor power;
   double voltage_norm = 0;
   double paused_voltage_norm = 0;

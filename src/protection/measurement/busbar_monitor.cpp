@@ -9,6 +9,7 @@
 #include "common/core/phasor_math.hpp"
 #include "common/core/terminal_ratings.hpp"
 #include "protection/measurement/bus_sample.hpp"
+#include "protection/measurement/busbar_parts.hpp"
 #include "protection/measurement/record_encoding.hpp"
 
 namespace wabp {
@@ -111,11 +112,32 @@ void BusbarMonitor::add_zones(const SubstationConfig& config) {
     if (std::ranges::count(listed_bays, bays_.size()) > 0) {
       throw InputError(fmt::format(R"(zone "{}": each of busbar_breakers must be on its busbars)", zone.name));
     }
+    zone_ids_.push_back(zone.id);
     if (zone.kind == ZoneKind::bus) {
       listed_bays_ = std::move(listed_bays);
     } else {
       failure_zones_.push_back({index, find_bay(config.terminals[index].get_breaker()), std::move(listed_bays)});
     }
+  }
+}
+
+void BusbarMonitor::read_selectors(Tick tick, std::size_t bay_index, TerminalMeasurement& reading) {
+  Bay& bay = bays_[bay_index];
+  BusbarSet busbars = bay.fixed_busbars;
+  bool is_unknown = false;
+  for (std::size_t busbar = 0; busbar < layout_.busbar_count; ++busbar) {
+    busbars[busbar] = busbars[busbar] || (bay.selector_masks[busbar] & ~reading.open_disconnectors) != 0;
+    is_unknown |= (bay.selector_masks[busbar] & reading.unknown_disconnectors) != 0;
+    reading.open_disconnectors &= ~bay.selector_masks[busbar];
+  }
+  unknown_bays_[bay_index] = is_unknown;
+  if (!is_unknown && std::exchange(bay.known_busbars, busbars) != busbars) {
+    suspect_bays_.reset(bay_index);
+  }
+  if (std::exchange(read_connections_[bay_index], busbars) != busbars) {
+    connections_[bay_index] = busbars;
+    position_change_tick_ = tick;
+    mismatch_sample_count_ = 0;
   }
 }
 
@@ -126,17 +148,7 @@ void BusbarMonitor::select_voltages(Measurement& measurement, std::span<const Te
       continue;
     }
     TerminalMeasurement& reading = measurement.terminals[bay.terminal_index];
-    // An unknown position reads as closed, and so ties its busbar to the bay's others.
-    BusbarSet busbars = bay.fixed_busbars;
-    for (std::size_t busbar = 0; busbar < layout_.busbar_count; ++busbar) {
-      busbars[busbar] = busbars[busbar] || (bay.selector_masks[busbar] & ~reading.open_disconnectors) != 0;
-      reading.open_disconnectors &= ~bay.selector_masks[busbar];
-    }
-    if (std::exchange(read_connections_[index], busbars) != busbars) {
-      connections_[index] = busbars;
-      position_change_tick_ = measurement.tick;
-      unreported_switching_start_ = Tick::max();
-    }
+    read_selectors(measurement.tick, index, reading);
     if (layout_.bays[index].coupled_busbar) {
       continue;
     }
@@ -178,6 +190,21 @@ void BusbarMonitor::read_currents(const Measurement& measurement, std::span<cons
   }
 }
 
+void BusbarMonitor::update_couplers(Tick tick, std::span<const TerminalRecord> records) {
+  for (std::size_t index = 0; index < bays_.size(); ++index) {
+    if (Bay& bay = bays_[index]; layout_.bays[index].coupled_busbar) {
+      const bool is_idle = !has_bay_current(layout_, currents_, index);
+      bay.last_idle_tick = is_idle ? tick : bay.last_idle_tick;
+      settled_couplers_[index] = tick > bay.last_idle_tick + kFilterSettlingTime;
+      const TerminalRecord& record = records[bay.terminal_index];
+      if (!record.is_unmeasured()) {
+        open_couplers_[index] =
+            !record.has_flag(TerminalFlag::breaker_closed) && (open_bays_[index] || open_couplers_[index]);
+      }
+    }
+  }
+}
+
 void BusbarMonitor::compare_voltages(const Measurement& measurement) {
   for (std::size_t first = 0; first < layout_.busbar_count; ++first) {
     for (std::size_t second = 0; second < layout_.busbar_count; ++second) {
@@ -192,9 +219,17 @@ void BusbarMonitor::compare_voltages(const Measurement& measurement) {
 }
 
 BusbarEvidence BusbarMonitor::make_evidence(const References& references, bool is_settled) const {
-  return {read_connections_, references.older, currents_,
-          linearities_,      is_settled,       unreported_switching_start_ != Tick::max(),
-          open_bays_,        separate_busbars_};
+  return {.connections = read_connections_,
+          .reference = references.older,
+          .currents = currents_,
+          .linearities = linearities_,
+          .is_settled = is_settled,
+          .has_unreported_switching = unreported_switching_start_ != Tick::max(),
+          .open_bays = open_bays_,
+          .separate_busbars = separate_busbars_,
+          .unknown_bays = unknown_bays_,
+          .open_couplers = open_couplers_,
+          .settled_couplers = settled_couplers_};
 }
 
 /// Returns the record of a bay whose BusMonitor has found a fault, or else a mismatch.
@@ -219,19 +254,22 @@ bool BusbarMonitor::References::add_sample(Tick sample_tick, const BayCurrents& 
 }
 
 /// A bay's transfer unbalances the busbars while both of its selectors are closed. If the bay's load is within the
-/// errors of the sums, that is the only sign, so it holds until an input changes or the currents prove the positions.
+/// errors of the sums, that is the only sign, so it holds until its own inputs change or the currents prove them.
 void BusbarMonitor::detect_unreported_switching(Tick tick) {
+  const bool was_mismatch = mismatch_sample_count_ == kSwitchingSampleCount;
+  if (was_mismatch && !are_cts_linear_) {
+    return;
+  }
   const bool is_mismatch = are_cts_linear_ && tick > position_change_tick_ + kFilterSettlingTime &&
                            !(are_busbars_balanced(layout_, read_connections_, currents_) &&
                              are_busbars_balanced(layout_, read_connections_, currents_, &quiet_references_.older));
   mismatch_sample_count_ = is_mismatch ? std::min(mismatch_sample_count_ + 1, kSwitchingSampleCount) : 0;
-  if (mismatch_sample_count_ == kSwitchingSampleCount) {
-    unreported_switching_start_ = std::min(unreported_switching_start_, tick);
+  const BaySet candidates = was_mismatch && !is_mismatch ? BaySet().set() : suspect_bays_;
+  if (candidates.any()) {
+    suspect_bays_ = candidates & find_unproven_bays(layout_, read_connections_, currents_) & ~open_bays_;
   }
-  if (unreported_switching_start_ != Tick::max() &&
-      are_connections_proven(layout_, read_connections_, currents_, open_bays_)) {
-    unreported_switching_start_ = Tick::max();
-  }
+  const bool is_suspected = mismatch_sample_count_ == kSwitchingSampleCount || suspect_bays_.any();
+  unreported_switching_start_ = is_suspected ? std::min(unreported_switching_start_, tick) : Tick::max();
 }
 
 void BusbarMonitor::update_reference(Tick tick, bool is_picked_up) {
@@ -323,6 +361,7 @@ void BusbarMonitor::update_failure(Tick tick, FailureZone& zone, TerminalRecord&
 void BusbarMonitor::update_records(const Measurement& measurement, std::span<TerminalRecord> records) {
   const Tick tick = measurement.tick;
   read_currents(measurement, records);
+  update_couplers(tick, records);
   compare_voltages(measurement);
   const bool is_picked_up =
       std::ranges::any_of(bays_, [&](const Bay& bay) { return records[bay.terminal_index].is_picked_up(); });

@@ -35,6 +35,10 @@ class BusbarMonitor {
   /// Returns since when the load currents have contradicted the position inputs, or have left an unloaded bay's in
   /// doubt; otherwise Tick::max().
   Tick get_mismatch_start() const { return std::min(mismatch_start_, unreported_switching_start_); }
+  /// Returns whether unknown selector positions prevent every trip of `zone`.
+  bool lacks_positions(ZoneId zone) const {
+    return has_too_few_positions(unknown_bays_) && std::ranges::count(zone_ids_, zone) > 0;
+  }
 
  private:
   struct Bay {
@@ -44,9 +48,13 @@ class BusbarMonitor {
     BusbarSet fixed_busbars;
     /// For each busbar, the bit of its selector in TerminalMeasurement::open_disconnectors.
     std::array<std::uint8_t, kMaxBusbars> selector_masks{};
+    /// The latest reading in which no selector was unknown.
+    BusbarSet known_busbars;
     /// The busbar whose VT it uses.
     std::size_t voltage_busbar = 0;
     std::array<TerminalRecord, kMaxBusbars> spare_records{};
+    /// Of a coupler: the last tick without current.
+    Tick last_idle_tick;
   };
 
   struct FailureZone {
@@ -78,7 +86,9 @@ class BusbarMonitor {
 
   void add_bay(const SubstationConfig& config, std::size_t terminal_index);
   void add_zones(const SubstationConfig& config);
+  void read_selectors(Tick tick, std::size_t bay_index, TerminalMeasurement& reading);
   void read_currents(const Measurement& measurement, std::span<const TerminalRecord> records);
+  void update_couplers(Tick tick, std::span<const TerminalRecord> records);
   void compare_voltages(const Measurement& measurement);
   BusbarEvidence make_evidence(const References& references, bool is_settled) const;
   const TerminalRecord* find_leading_record(std::span<const TerminalRecord> records) const;
@@ -95,7 +105,11 @@ class BusbarMonitor {
   /// The bay of each of ZoneConfig::busbar_breakers of the bus zone.
   std::vector<std::size_t> listed_bays_;
   std::vector<FailureZone> failure_zones_;
+  /// The bus zone and the breaker-failure zones.
+  std::vector<ZoneId> zone_ids_;
   BayConnections read_connections_{};
+  /// See BusbarEvidence.
+  BaySet unknown_bays_;
   /// `read_connections_`, unless the currents have identified a bay whose inputs are wrong.
   BayConnections connections_{};
   BayCurrents currents_{};
@@ -106,6 +120,8 @@ class BusbarMonitor {
   /// See BusbarEvidence.
   std::array<CtLinearity, kMaxBusbarBays> linearities_{};
   BaySet open_bays_;
+  BaySet open_couplers_;
+  BaySet settled_couplers_;
   std::array<BusbarSet, kMaxBusbars> separate_busbars_{};
   /// The latest of a balanced zone, for a bus fault.
   References recent_references_;
@@ -114,6 +130,8 @@ class BusbarMonitor {
   Tick position_change_tick_;
   /// Consecutive samples of `recent_references_` that contradicted the position inputs.
   int mismatch_sample_count_ = 0;
+  /// The unloaded bays whose transfer may have been such a contradiction, which has ended without a change of an input.
+  BaySet suspect_bays_;
   /// Since when an unloaded bay may be on another busbar than its inputs show, or Tick::max().
   Tick unreported_switching_start_ = Tick::max();
   Tick mismatch_start_ = Tick::max();

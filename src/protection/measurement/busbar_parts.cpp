@@ -61,6 +61,12 @@ PartSum sum_part_currents(const BusbarLayout& layout, const BusbarPart& part, st
   return sum;
 }
 
+bool has_bay_current(const BusbarLayout& layout, const BayCurrents& currents, std::size_t bay, double min_ratio) {
+  return std::ranges::any_of(currents[bay], [&](const ThreePhase& current) {
+    return get_max_magnitude(current) > min_ratio * layout.tolerance_pu;
+  });
+}
+
 bool is_busbar_part_balanced(const BusbarLayout& layout, const BusbarPart& part, const BayCurrents& currents,
                              const BayCurrents* reference) {
   return std::ranges::any_of(kCoreIndexes, [&](std::size_t core) {

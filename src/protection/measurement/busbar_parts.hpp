@@ -27,6 +27,9 @@ BusbarParts divide_busbars(const BusbarLayout& layout, const BayConnections& con
 PartSum sum_part_currents(const BusbarLayout& layout, const BusbarPart& part, std::size_t core,
                           const BayCurrents& currents, const BayCurrents* reference = nullptr);
 
+/// Returns whether either core of `bay` reads more than `min_ratio` times BusbarLayout::tolerance_pu.
+bool has_bay_current(const BusbarLayout& layout, const BayCurrents& currents, std::size_t bay, double min_ratio = 1);
+
 /// With one failed instrument, all first cores or all second cores are right.
 bool is_busbar_part_balanced(const BusbarLayout& layout, const BusbarPart& part, const BayCurrents& currents,
                              const BayCurrents* reference = nullptr);

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "common/core/phasor_math.hpp"
+#include "protection/measurement/busbar_couplers.hpp"
 #include "protection/measurement/busbar_parts.hpp"
 #include "protection/measurement/busbar_ties.hpp"
 
@@ -33,23 +33,26 @@ void visit_alternatives(const BusbarLayout& layout, const BayConnections& connec
   }
 }
 
-bool has_load(const BusbarLayout& layout, const BayCurrents& currents, std::size_t bay,
-              double min_ratio = kMinBayLoadRatio) {
-  return std::ranges::any_of(currents[bay], [&](const ThreePhase& current) {
-    return get_max_magnitude(current) > min_ratio * layout.tolerance_pu;
-  });
-}
-
 /// A transfer closes both selectors for a while, and they then take a part of each closed coupler's load. Returns
 /// whether an unloaded bay may have been moved although neither of its inputs followed.
 bool may_have_missed_transfer(const BusbarLayout& layout, const BusbarEvidence& evidence) {
   for (std::size_t bay = 0; bay < layout.bays.size(); ++bay) {
     if (layout.bays[bay].coupled_busbar && !evidence.open_bays[bay] &&
-        !has_load(layout, evidence.reference, bay, kMinCouplerLoadRatio)) {
+        !has_bay_current(layout, evidence.reference, bay, kMinCouplerLoadRatio)) {
       return true;
     }
   }
   return evidence.has_unreported_switching;
+}
+
+/// Only a selector that reads closed may add a busbar to a trip.
+bool has_unknown_tie(const BusbarLayout& layout, const BusbarEvidence& evidence, const BusbarSelection& selection) {
+  for (std::size_t bay = 0; bay < layout.bays.size(); ++bay) {
+    if (evidence.unknown_bays[bay] && (selection.connections[bay] & selection.busbars).count() > 1) {
+      return true;
+    }
+  }
+  return false;
 }
 
 /// `select(connections)` returns the selection if those connections explain the present currents. An explanation must
@@ -57,6 +60,9 @@ bool may_have_missed_transfer(const BusbarLayout& layout, const BusbarEvidence& 
 /// That one holds if it is the only one, and the load of the bay that it moves supports it.
 std::optional<BusbarSelection> reconcile_selections(const BusbarLayout& layout, const BusbarEvidence& evidence,
                                                     const auto& select) {
+  if (has_too_few_positions(evidence.unknown_bays)) {
+    return std::nullopt;
+  }
   const bool fits_reference = are_busbars_balanced(layout, evidence.connections, evidence.reference);
   const std::optional<BusbarSelection> read = fits_reference ? select(evidence.connections) : std::nullopt;
   std::optional<BusbarSelection> corrected;
@@ -74,14 +80,31 @@ std::optional<BusbarSelection> reconcile_selections(const BusbarLayout& layout, 
       is_ambiguous |= alternative[bay].any() && ((read->bays ^ other->bays) & ~evidence.open_bays).any() &&
                       (read_busbars.none() || may_have_missed_transfer(layout, evidence));
     } else {
-      is_ambiguous |= !has_load(layout, evidence.reference, bay) || (!reads_tied && fits_reference) ||
-                      (corrected && corrected != other);
+      is_ambiguous |= !has_bay_current(layout, evidence.reference, bay, kMinBayLoadRatio) ||
+                      (!reads_tied && fits_reference) || (corrected && corrected != other);
       corrected = other;
     }
   });
   is_ambiguous |= corrected && !fits_reference && may_tie_carry_mismatch(layout, evidence);
   const std::optional<BusbarSelection> selection = corrected ? corrected : read;
+  is_ambiguous |= selection && has_unknown_tie(layout, evidence, *selection);
   return is_ambiguous || !selection || may_have_hidden_tie(layout, evidence, *selection) ? std::nullopt : selection;
+}
+
+std::optional<BusbarSelection> select_unbalanced_part(const BusbarLayout& layout, const BusbarEvidence& evidence) {
+  const auto select = [&](const BayConnections& connections) {
+    BusbarSelection selection{.connections = connections};
+    std::size_t faulted_count = 0;
+    for (const BusbarPart& part : divide_busbars(layout, connections)) {
+      if (!is_busbar_part_balanced(layout, part, evidence.currents, &evidence.reference)) {
+        add_busbar_part(part, selection);
+        ++faulted_count;
+      }
+    }
+    return faulted_count == 1 ? std::optional(selection) : std::nullopt;
+  };
+  const std::optional<BusbarSelection> selection = reconcile_selections(layout, evidence, select);
+  return selection && !may_be_behind_open_coupler(layout, evidence, *selection) ? selection : std::nullopt;
 }
 
 }  // namespace
@@ -94,17 +117,17 @@ bool are_busbars_balanced(const BusbarLayout& layout, const BayConnections& conn
 }
 
 std::optional<BusbarSelection> select_faulted_busbars(const BusbarLayout& layout, const BusbarEvidence& evidence) {
-  return reconcile_selections(layout, evidence, [&](const BayConnections& connections) {
-    BusbarSelection selection{.connections = connections};
-    std::size_t faulted_count = 0;
-    for (const BusbarPart& part : divide_busbars(layout, connections)) {
-      if (!is_busbar_part_balanced(layout, part, evidence.currents, &evidence.reference)) {
-        add_busbar_part(part, selection);
-        ++faulted_count;
-      }
-    }
-    return faulted_count == 1 ? std::optional(selection) : std::nullopt;
-  });
+  const BaySet faulted_couplers = find_faulted_open_couplers(layout, evidence);
+  if (faulted_couplers.none()) {
+    return select_unbalanced_part(layout, evidence);
+  }
+  // Without the CT's current, the fault belongs to the busbar that feeds it.
+  BusbarEvidence corrected = evidence;
+  for (std::size_t bay = 0; bay < layout.bays.size(); ++bay) {
+    corrected.currents[bay] = faulted_couplers[bay] ? evidence.reference[bay] : evidence.currents[bay];
+  }
+  corrected.open_bays |= faulted_couplers;
+  return select_unbalanced_part(layout, corrected);
 }
 
 BusbarSelection get_adjacent_busbars(const BusbarLayout& layout, const BayConnections& connections, std::size_t bay) {
@@ -126,13 +149,15 @@ std::optional<BusbarSelection> select_adjacent_busbars(const BusbarLayout& layou
   });
 }
 
-bool are_connections_proven(const BusbarLayout& layout, const BayConnections& connections, const BayCurrents& currents,
-                            BaySet open_bays) {
-  bool is_proven = are_busbars_balanced(layout, connections, currents);
+BaySet find_unproven_bays(const BusbarLayout& layout, const BayConnections& connections, const BayCurrents& currents) {
+  if (!are_busbars_balanced(layout, connections, currents)) {
+    return BaySet().set();
+  }
+  BaySet bays;
   visit_alternatives(layout, connections, [&](std::size_t bay, const BayConnections& alternative) {
-    is_proven = is_proven && (open_bays[bay] || !are_busbars_balanced(layout, alternative, currents));
+    bays[bay] = bays[bay] || are_busbars_balanced(layout, alternative, currents);
   });
-  return is_proven;
+  return bays;
 }
 
 std::optional<BayConnections> correct_connections(const BusbarLayout& layout, const BayConnections& connections,

@@ -58,7 +58,7 @@ struct BusbarEvidence {
   const BayConnections& connections;
   /// From before the disturbance.
   const BayCurrents& reference;
-  const BayCurrents& currents;
+  BayCurrents currents;
   const std::array<CtLinearity, kMaxBusbarBays>& linearities;
   /// The phasors hold nothing from before the disturbance.
   bool is_settled = false;
@@ -70,7 +70,16 @@ struct BusbarEvidence {
   std::array<BusbarSet, kMaxBusbars> separate_busbars{};
   /// A tie may have closed too recently for `reference` to hold its current.
   bool is_reference_outdated = false;
+  /// The bays with a selector whose position is unknown. `connections` has that selector closed.
+  BaySet unknown_bays{};
+  /// The couplers that have read open ever since their CTs carried no current.
+  BaySet open_couplers{};
+  /// The couplers that have carried current for a cycle, so that the voltages hold nothing from before a closure.
+  BaySet settled_couplers{};
 };
+
+/// The currents check the inputs of one bay at a time, so they cannot replace those of several.
+inline bool has_too_few_positions(BaySet unknown_bays) { return unknown_bays.count() > 1; }
 
 /// Finds a current that begins to pass between two parts outside their CTs. The increments show such a tie in its
 /// first tick, and the phasors only after a cycle.
@@ -105,9 +114,8 @@ BusbarSelection get_adjacent_busbars(const BusbarLayout& layout, const BayConnec
 bool are_busbars_balanced(const BusbarLayout& layout, const BayConnections& connections, const BayCurrents& currents,
                           const BayCurrents* reference = nullptr);
 
-/// Returns whether `connections` balance `currents`, and would not if any bay with a closed breaker were moved.
-bool are_connections_proven(const BusbarLayout& layout, const BayConnections& connections, const BayCurrents& currents,
-                            BaySet open_bays);
+/// Returns the bays that could be moved without unbalancing `currents`, or all if `connections` do not balance them.
+BaySet find_unproven_bays(const BusbarLayout& layout, const BayConnections& connections, const BayCurrents& currents);
 
 /// Returns the only connections that differ from `connections` in one bay and balance `currents`, if there are such.
 std::optional<BayConnections> correct_connections(const BusbarLayout& layout, const BayConnections& connections,

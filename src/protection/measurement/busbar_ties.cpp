@@ -54,21 +54,6 @@ double bound_saturation_error(const BusbarLayout& layout, const BusbarPart& part
   return error_pu;
 }
 
-/// Returns whether a current leaves `part` that saturation cannot explain. It must not be that of a tie which has
-/// opened since the reference: the phasors then pass from the reference's sum to zero, in the circle of that diameter.
-bool has_lasting_sum(const BusbarLayout& layout, const BusbarPart& part, const BusbarEvidence& evidence) {
-  return std::ranges::all_of(kCoreIndexes, [&](std::size_t core) {
-    const ThreePhase center =
-        scale_phasors(sum_part_currents(layout, part, core, evidence.reference).current, evidence.is_settled ? 0 : 0.5);
-    const PartSum sum = sum_part_currents(layout, part, core, evidence.currents);
-    return std::ranges::any_of(kPhaseIndexes, [&](unsigned phase) {
-      return get_magnitude(sum.current[phase] - center[phase]) >
-             get_magnitude(center[phase]) + sum.tolerances_pu[phase] +
-                 bound_saturation_error(layout, part, evidence, core, phase);
-    });
-  });
-}
-
 /// A closed interval of the impedance of a coupler's path over that of a selector.
 struct ImpedanceRatios {
   double lowest = 0;
@@ -139,6 +124,19 @@ std::size_t count_moved_bays(const BayConnections& first, const BayConnections& 
 }
 
 }  // namespace
+
+bool has_lasting_sum(const BusbarLayout& layout, const BusbarPart& part, const BusbarEvidence& evidence) {
+  return std::ranges::all_of(kCoreIndexes, [&](std::size_t core) {
+    const ThreePhase center =
+        scale_phasors(sum_part_currents(layout, part, core, evidence.reference).current, evidence.is_settled ? 0 : 0.5);
+    const PartSum sum = sum_part_currents(layout, part, core, evidence.currents);
+    return std::ranges::any_of(kPhaseIndexes, [&](unsigned phase) {
+      return get_magnitude(sum.current[phase] - center[phase]) >
+             get_magnitude(center[phase]) + sum.tolerances_pu[phase] +
+                 bound_saturation_error(layout, part, evidence, core, phase);
+    });
+  });
+}
 
 bool is_tie_conducting(const BusbarLayout& layout, const BusbarEvidence& evidence, const BayConnections& untied,
                        BusbarSet busbars) {

@@ -1,9 +1,13 @@
 #pragma once
 
-#include "protection/measurement/busbar_selection.hpp"
+#include "protection/measurement/busbar_parts.hpp"
 
 // Checks whether a bay with two closed selectors ties two busbars, whatever its position inputs read.
 namespace wabp {
+
+/// Returns whether a current leaves `part` that saturation cannot explain. It must not be that of a tie which has
+/// opened since the reference: the phasors then pass from the reference's sum to zero, in the circle of that diameter.
+bool has_lasting_sum(const BusbarLayout& layout, const BusbarPart& part, const BusbarEvidence& evidence);
 
 /// Returns whether the present currents show that a tie still joins the parts into which `untied` divides `busbars`.
 bool is_tie_conducting(const BusbarLayout& layout, const BusbarEvidence& evidence, const BayConnections& untied,

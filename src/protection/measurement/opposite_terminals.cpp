@@ -44,6 +44,7 @@ void OppositeTerminals::add_measurement(const Measurement& measurement) {
     // The two sides have their own VTs and disconnectors.
     reading.shares_voltage_unit = false;
     reading.open_disconnectors = measurement.terminals[derived].open_disconnectors;
+    reading.unknown_disconnectors = measurement.terminals[derived].unknown_disconnectors;
   }
 }
 

@@ -24,6 +24,7 @@ std::optional<BreakerDigest> find_breaker_digest(const SubstationConfig& config,
 StationMonitor::StationMonitor(const SubstationConfig& config)
     : busbars_(make_busbar_monitors(config)),
       bus_count_(config.buses.size()),
+      positions_(config),
       opposites_(config),
       end_monitor_(config),
       alignment_monitor_(config),
@@ -58,6 +59,7 @@ void StationMonitor::reset_state() {
   // Every vector keeps its size, so the assignment does not allocate.
   buses_ = initial_buses_;
   busbars_ = initial_busbars_;
+  positions_.reset_state();
   end_monitor_.reset_state();
   alignment_monitor_.reset_state();
   for (TerminalRecord& record : records_) {
@@ -66,8 +68,10 @@ void StationMonitor::reset_state() {
 }
 
 std::span<const TerminalRecord> StationMonitor::process_measurement(const Measurement& readings, bool is_clock_good) {
-  opposites_.add_measurement(readings);
-  select_voltages(opposites_.get_completed(readings));
+  positions_.add_measurement(readings);
+  const Measurement& corrected = positions_.get_corrected(readings);
+  opposites_.add_measurement(corrected);
+  select_voltages(opposites_.get_completed(corrected));
   const Measurement& measurement = get_completed(readings);
   for (TapTracker& tracker : tap_trackers_) {
     tracker.update_correction(measurement, taps_);
@@ -195,8 +199,13 @@ bool StationMonitor::has_bad_quality() const {
   return std::any_of(records_.begin(), records_.end(), std::mem_fn(&TerminalRecord::is_degraded));
 }
 
+bool StationMonitor::lacks_positions(ZoneId zone) const {
+  return std::ranges::any_of(busbars_, [&](const BusbarMonitor& busbars) { return busbars.lacks_positions(zone); });
+}
+
 bool StationMonitor::has_measurement_alarm() const {
   return last_tick_ > last_good_tick_ + kInstrumentAlarmDelay ||
+         positions_.get_contradiction_start() < last_tick_ - kInstrumentAlarmDelay ||
          std::ranges::any_of(busbars_,
                              [&](const BusbarMonitor& busbars) {
                                return busbars.get_mismatch_start() < last_tick_ - kInstrumentAlarmDelay;

@@ -10,6 +10,7 @@
 #include "protection/measurement/bus_monitor.hpp"
 #include "protection/measurement/busbar_monitor.hpp"
 #include "protection/measurement/end_monitor.hpp"
+#include "protection/measurement/position_monitor.hpp"
 
 namespace wabp {
 
@@ -23,10 +24,10 @@ class StationMonitor {
   /// increase and may have gaps.
   std::span<const TerminalRecord> process_measurement(const Measurement& readings, bool is_clock_good);
 
-  /// `measurement` must be the latest. Returns it with the readings of the opposite terminals, and the VT
-  /// of each bay of a double busbar.
+  /// `measurement` must be the latest. Returns it with the corrected positions, the readings of the opposite
+  /// terminals, and the VT of each bay of a double busbar.
   const Measurement& get_completed(const Measurement& measurement) const {
-    return busbars_.empty() ? opposites_.get_completed(measurement) : with_selected_voltages_;
+    return busbars_.empty() ? opposites_.get_completed(positions_.get_corrected(measurement)) : with_selected_voltages_;
   }
 
   /// Starts loading the state that process_measurement() reads into the cache.
@@ -56,6 +57,8 @@ class StationMonitor {
   bool has_breaker_digest() const;
   /// Returns whether any terminal has bad quality or a failed instrument.
   bool has_bad_quality() const;
+  /// Returns whether unknown positions of a double busbar's selectors prevent every trip of `zone`.
+  bool lacks_positions(ZoneId zone) const;
   /// Like has_bad_quality(), but ignores a suspected instrument failure until it has outlasted any fault.
   bool has_measurement_alarm() const;
 
@@ -76,6 +79,7 @@ class StationMonitor {
   std::vector<BusbarMonitor> initial_busbars_ = busbars_;
   Measurement with_selected_voltages_;
   std::size_t bus_count_;
+  PositionMonitor positions_;
   OppositeTerminals opposites_;
   EndMonitor end_monitor_;
   AlignmentMonitor alignment_monitor_;

@@ -73,6 +73,36 @@ TEST_F(CoreStatusTest, LockedOutBreakerIsNamedWithoutAnAlarm) {
   EXPECT_EQ(summary["alarms"], OrderedJson::array());
 }
 
+TEST_F(CoreStatusTest, OpenPositionOfAConductingBreakerRaisesAnAlarm) {
+  alter_terminal = [](TerminalMeasurement& terminal) { terminal.is_breaker_closed = false; };
+  EXPECT_THAT(summarize_after_delay()["alarms"].dump(), HasSubstr("bad_measurement"));
+}
+
+TEST(PositionStatusTest, DoubleBusbarIsUnprotectedUntilItsPositionsAreKnown) {
+  AreaHarness harness("station_layouts = 'mixed'", 2);
+  const MasterDaemonConfig config{.master = harness.get_host(harness.area.masters[0]).master_config};
+  const auto zone = std::ranges::find_if(config.master.zones, [](const ZoneConfig& candidate) {
+    return candidate.kind == ZoneKind::bus && candidate.busbar_breakers;
+  });
+  ASSERT_NE(zone, config.master.zones.end());
+  const auto list_unprotected_zones = [&](std::uint8_t unknown_disconnectors) {
+    harness.get_host(zone->terminals[0].substation).alter_measurement = [=](Measurement& measurement) {
+      for (TerminalMeasurement& terminal : measurement.terminals) {
+        terminal.unknown_disconnectors = unknown_disconnectors;
+        terminal.open_disconnectors &= ~unknown_disconnectors;
+      }
+    };
+    harness.run_for(1s);
+    const AreaCatalog catalog(config);
+    return summarize_area(catalog,
+                          {make_status_json(catalog, harness.get_status(harness.area.masters[0])),
+                           make_status_json(catalog, harness.get_status(harness.area.masters[1]))})["unprotected_zones"]
+        .dump();
+  };
+  EXPECT_THAT(list_unprotected_zones(UINT8_MAX), testing::AllOf(HasSubstr(zone->name), HasSubstr("position_unproven")));
+  EXPECT_EQ(list_unprotected_zones(0), "[]");
+}
+
 TEST_F(CoreStatusTest, TerminalWithOneCoreIsNamedWithoutAnAlarm) {
   EXPECT_EQ(summarize_after_delay()["single_core_terminals"], OrderedJson::array());
   alter_terminal = [](TerminalMeasurement& terminal) { terminal.second_core.reset(); };

@@ -62,5 +62,28 @@ TEST_F(LockoutTest, WithoutAPositionOnlyACurrentEndsIt) {
   EXPECT_THAT(list_lockouts(), testing::IsEmpty());
 }
 
+TEST_F(LockoutTest, WithoutAPositionTheSecondCoreEndsItToo) {
+  get_station().alter_measurement = [](Measurement& measurement) {
+    for (TerminalMeasurement& terminal : measurement.terminals) {
+      terminal.has_position = terminal.is_valid = false;
+    }
+  };
+  harness.run_for(4900ms);
+  EXPECT_THAT(list_lockouts(), testing::IsEmpty());
+}
+
+TEST_F(LockoutTest, CurrentOfAStuckPoleDoesNotEndIt) {
+  get_station().alter_measurement = [](Measurement& measurement) {
+    for (TerminalMeasurement& terminal : measurement.terminals) {
+      terminal.has_position = false;
+      if (!std::exchange(terminal.is_breaker_closed, true)) {
+        terminal.current[0] = 1;
+      }
+    }
+  };
+  harness.run_for(4500ms);
+  EXPECT_THAT(list_lockouts(), testing::ElementsAre(get_breaker()));
+}
+
 }  // namespace
 }  // namespace wabp

@@ -24,6 +24,8 @@ TEST(PackedMeasurementTest, KeepsEveryFieldAndRejectsAnotherLayout) {
                        .terminals = {{make_distinct_core(20)}, {make_distinct_core(30)}}};
   original.terminals[0].second_core = make_distinct_core(40);
   original.terminals[0].is_breaker_closed = false;
+  original.terminals[0].open_disconnectors = 2;
+  original.terminals[0].unknown_disconnectors = 4;
   original.terminals[1].is_metered = false;
   PackedMeasurement packed;
   pack_measurement(original, packed);
@@ -40,6 +42,17 @@ TEST(PackedMeasurementTest, KeepsEveryFieldAndRejectsAnotherLayout) {
   EXPECT_FALSE(copy.terminals[0].is_breaker_closed);
   EXPECT_FALSE(copy.terminals[1].is_metered);
   EXPECT_FALSE(copy.terminals[1].second_core);
+  EXPECT_TRUE(copy.terminals[0].has_position);
+  EXPECT_EQ(copy.terminals[0].open_disconnectors, 2);
+  EXPECT_EQ(copy.terminals[0].unknown_disconnectors, 4);
+
+  // Release 0.7.0 packed no such fields.
+  PackedMeasurement earlier = packed;
+  earlier.readings.resize(packed.readings.size() - 3 * original.terminals.size());
+  ASSERT_TRUE(unpack_measurement(earlier, copy));
+  EXPECT_EQ(copy.terminals[0].current, original.terminals[0].current);
+  EXPECT_EQ(copy.terminals[0].open_disconnectors, 0);
+  EXPECT_EQ(copy.terminals[0].unknown_disconnectors, UINT8_MAX);
 
   for (const std::size_t terminal_count : {1, 3}) {
     copy.terminals.resize(terminal_count);

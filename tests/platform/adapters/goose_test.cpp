@@ -285,6 +285,32 @@ TEST_F(GoosePositionTest, DisconnectorIsAnInputOfEachTerminalThatListsIt) {
       testing::ThrowsMessage<InputError>(testing::HasSubstr(R"(disconnector = "Q7": expected one of "Q8", "Q9")")));
 }
 
+TEST_F(GoosePositionTest, IntermediatePositionIsUnknownAndRaisesAnAlarmAfterTheTravel) {
+  SubstationConfig station = make_test_station();
+  station.terminals[0].disconnectors = {{"Q9"}};
+  for (const bool is_breaker : {true, false}) {
+    const GoosePositionInput input = is_breaker ? GoosePositionInput{.terminal = "line", .gocb_ref = "bay"}
+                                                : GoosePositionInput{.gocb_ref = "bay", .disconnector = "Q9"};
+    source = {station, {input}, std::make_shared<ConstantSource>()};
+    const auto is_known = [&] {
+      const TerminalMeasurement& terminal = source.read_measurement(now)->terminals[0];
+      return is_breaker ? terminal.has_position : terminal.unknown_disconnectors == 0;
+    };
+    EXPECT_FALSE(is_known());
+    receive_position({.st_num = 1}, kIntermediate);
+    EXPECT_TRUE(source.has_failed_input(now));
+    receive_position({.st_num = 2}, kOn);
+    EXPECT_TRUE(is_known());
+    const Timestamp deadline = now + (is_breaker ? 2s : 15s);
+    for (std::uint32_t sq_num = 0; now <= deadline; now += 50ms) {
+      receive_position({.st_num = 3, .sq_num = sq_num++}, kIntermediate);
+      ASSERT_FALSE(is_known());
+      ASSERT_FALSE(source.has_failed_input(now));
+    }
+    EXPECT_TRUE(source.has_failed_input(now));
+  }
+}
+
 TEST_F(GoosePositionTest, TripInputIsABooleanThatAppliesFromItsArrival) {
   const auto constant = std::make_shared<ConstantSource>();
   source = {make_test_station(),

@@ -36,6 +36,7 @@ class BusbarMonitorTest : public testing::Test {
         measurement.terminals[index].increment = {increments_pu[index]};
         measurement.terminals[index].is_valid = true;
         measurement.terminals[index].open_disconnectors = open_disconnectors[index];
+        measurement.terminals[index].unknown_disconnectors = unknown_disconnectors[index];
         records[index] = {.direction = direction};
         records[index].cores = CoreEvidence{.bits = nonlinear_phases};
         if (fault_onset && index < 4) {
@@ -62,6 +63,7 @@ class BusbarMonitorTest : public testing::Test {
   BusbarMonitor monitor{make_config(), 0};
   std::array<TerminalRecord, 5> records;
   std::array<std::uint8_t, 5> open_disconnectors{0b10, 0b10, 0b01, 0b01, 0};
+  std::array<std::uint8_t, 5> unknown_disconnectors{};
   std::array<double, 5> increments_pu{};
   Direction direction = Direction::none;
   std::uint8_t nonlinear_phases = 0;
@@ -137,6 +139,37 @@ TEST_F(BusbarMonitorTest, RemembersTheUnreportedTransferOfAnIdleBayUntilAnInputC
   EXPECT_TRUE(trips_fault());
   EXPECT_EQ(records[0].omitted_breakers.mask, 0b01110);
   EXPECT_EQ(monitor.get_mismatch_start(), Tick::max());
+}
+
+TEST_F(BusbarMonitorTest, OnlyTheSuspectBaysOwnPositionsEndTheSuspicionOfItsTransfer) {
+  constexpr std::array kIdleBayLoads{4.0, 0.0, -2.5, -1.5, 4.0};
+  run_ticks(100, kIdleBayLoads);
+  run_ticks(60, {4, 0, -2.5, -1.5, 2.7});
+  run_ticks(100, kIdleBayLoads);
+  open_disconnectors[1] = 0;
+  unknown_disconnectors[1] = 0b11;
+  run_ticks(100, kIdleBayLoads);
+  open_disconnectors[1] = 0b10;
+  unknown_disconnectors[1] = 0;
+  // Bay 3 moves to the first busbar, and reports that.
+  open_disconnectors[3] = 0b10;
+  run_ticks(100, {4, 0, -2.5, -1.5, 2.5});
+  fault_onset = tick;
+  run_ticks(3, {-20, 0, -12, -15, 12});
+  EXPECT_FALSE(records[0].has_flag(TerminalFlag::bus_faulted));
+}
+
+TEST_F(BusbarMonitorTest, ZoneLacksPositionsWhileThoseOfSeveralBaysAreUnknown) {
+  open_disconnectors[0] = 0;
+  unknown_disconnectors[0] = 0b11;
+  run_ticks(100, kLoads);
+  EXPECT_FALSE(monitor.lacks_positions(ZoneId{0}));
+  EXPECT_TRUE(run_first_busbar_fault());
+  unknown_disconnectors[2] = 0b10;
+  run_ticks(100, kLoads);
+  EXPECT_TRUE(monitor.lacks_positions(ZoneId{0}));
+  EXPECT_FALSE(monitor.lacks_positions(ZoneId{1}));
+  EXPECT_FALSE(run_first_busbar_fault());
 }
 
 TEST_F(BusbarMonitorTest, RemembersTheUnreportedTransferOfABayWhoseLoadTheErrorsOfTheSumsHide) {

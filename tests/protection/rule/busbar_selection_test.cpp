@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "protection/measurement/busbar_selection.hpp"
+#include "support/expected_failure.hpp"
 
 namespace wabp {
 namespace {
@@ -119,6 +120,13 @@ TEST_F(BusbarSelectionTest, RefusesIfASelectorThatReadsOpenWouldCarryNoCurrent) 
   EXPECT_EQ(select_bays(fault), 0);
   loads = make_currents({-4, 2, 1, 1, -2});
   EXPECT_EQ(select_bays(fault), 0b10011);
+}
+
+TEST_F(BusbarSelectionTest, RefusesAnIdleTieBesideACouplerWithASelectorsImpedance) {
+  // Bay 1 is on both busbars, and has the coupler's current, so its second selector carries none.
+  loads = make_currents({-4, 2, 1, 1, -2});
+  EXPECT_THAT(select_bays(make_currents({-20, -9, -4, -5, 9})),
+              has_known_bug("a tie that reads open is missed beside a coupler of low impedance", 0UL, 0b10011UL));
 }
 
 TEST_F(BusbarSelectionTest, MovesNoBayIfATieExplainsTheMismatchToo) {

@@ -8,8 +8,13 @@
 namespace wabp {
 namespace {
 
+constexpr unsigned kPositionIntermediate = 0b00;
 constexpr unsigned kPositionOff = 0b01;
+constexpr unsigned kPositionOn = 0b10;
 constexpr unsigned kPositionBad = 0b11;
+/// The poles of a breaker differ for a whole single-pole dead time.
+constexpr Duration kBreakerTravelTimeout = 2s;
+constexpr Duration kDisconnectorTravelTimeout = 15s;
 /// Validity, the eight details, source (substituted), test and operatorBlocked. All are 0 in a good quality.
 constexpr std::uint16_t kQualityMask = 0xFFF8;
 
@@ -23,16 +28,16 @@ bool has_good_quality(const GoosePdu& pdu, const GoosePositionInput& input) {
                            : !input.quality_index;
 }
 
-std::optional<bool> decode_is_open(const GoosePdu& pdu, const GoosePositionInput& input) {
+/// Returns a double-point value.
+unsigned decode_position(const GoosePdu& pdu, const GoosePositionInput& input) {
   if (pdu.nds_com || pdu.conf_rev != input.conf_rev.value_or(pdu.conf_rev) || !has_good_quality(pdu, input)) {
-    return std::nullopt;
+    return kPositionBad;
   }
   const BerElement entry = get_goose_entry(pdu, input.entry_index);
   if (entry.tag == kBooleanDataTag && entry.content.size() == 1) {
-    return entry.content[0] == 0;
+    return entry.content[0] == 0 ? kPositionOff : kPositionOn;
   }
-  const unsigned position = is_double_point(entry) ? entry.content[1] >> 6U : kPositionBad;
-  return position == kPositionBad ? std::nullopt : std::optional(position == kPositionOff);
+  return is_double_point(entry) ? entry.content[1] >> 6U : kPositionBad;
 }
 
 bool is_later_counter(std::uint32_t counter, std::uint32_t previous) {
@@ -94,9 +99,16 @@ bool GoosePositionSource::Subscription::is_newer(const GoosePdu& pdu) const {
 void GoosePositionSource::Subscription::update_position(const GoosePdu& pdu) {
   const std::size_t digest = compute_layout_digest(pdu);
   const bool has_expected_type = trip_input_mask == 0 || get_goose_entry(pdu, input.entry_index).tag == kBooleanDataTag;
+  const unsigned position =
+      has_expected_type && layout_digest.value_or(digest) == digest ? decode_position(pdu, input) : kPositionBad;
+  const bool is_usable = position == kPositionOff || position == kPositionOn;
   const std::optional<bool> previous =
-      std::exchange(is_open, has_expected_type && layout_digest.value_or(digest) == digest ? decode_is_open(pdu, input)
-                                                                                           : std::nullopt);
+      std::exchange(is_open, is_usable ? std::optional(position == kPositionOff) : std::nullopt);
+  if (position != kPositionIntermediate) {
+    travel_deadline = {};
+  } else if (previous.has_value()) {
+    travel_deadline = received_at + (input.disconnector ? kDisconnectorTravelTimeout : kBreakerTravelTimeout);
+  }
   if (previous != is_open) {
     value_received_at = received_at;
     was_valid = previous.has_value();
@@ -147,6 +159,7 @@ void GoosePositionSource::on_frame(ByteSpan frame, Timestamp received_at) {
         (subscription.is_expired(received_at) || subscription.is_newer(*pdu))) {
       if (subscription.is_expired(received_at)) {
         subscription.is_open.reset();
+        subscription.travel_deadline = {};
       }
       subscription.received_at = received_at;
       subscription.expires_at = received_at + pdu->time_allowed_to_live_ms * 1ms;
@@ -173,8 +186,9 @@ const Measurement* GoosePositionSource::read_measurement(Timestamp now) {
     const bool is_open = has_position && *subscription.is_open;
     for (std::size_t index = 0; index < subscription.disconnector_masks.size(); ++index) {
       const std::uint8_t mask = subscription.disconnector_masks[index];
-      std::uint8_t& open_disconnectors = measurement_.terminals[index].open_disconnectors;
-      open_disconnectors = is_open ? open_disconnectors | mask : open_disconnectors & ~mask;
+      TerminalMeasurement& terminal = measurement_.terminals[index];
+      terminal.open_disconnectors = (terminal.open_disconnectors & ~mask) | (is_open ? mask : 0);
+      terminal.unknown_disconnectors = (terminal.unknown_disconnectors & ~mask) | (has_position ? 0 : mask);
     }
     if (!subscription.input.disconnector) {
       TerminalMeasurement& terminal = measurement_.terminals[subscription.terminal_index];
@@ -198,7 +212,7 @@ void GoosePositionSource::add_trip_input(const Subscription& subscription, bool 
 
 bool GoosePositionSource::has_failed_input(Timestamp now) const {
   return std::ranges::any_of(subscriptions_, [&](const Subscription& subscription) {
-    return subscription.is_expired(now) || !subscription.is_open.has_value();
+    return subscription.is_expired(now) || (!subscription.is_open.has_value() && now > subscription.travel_deadline);
   });
 }
 

@@ -10,8 +10,8 @@
 
 namespace wabp {
 
-/// Adds the switch positions and trip inputs from GOOSE subscriptions to the measurements of another source. An open
-/// end permits a trip, so a breaker whose position is unknown counts as closed. Does no I/O.
+/// Adds the switch positions and trip inputs from GOOSE subscriptions to the measurements of another source. A
+/// position that is missing, expired, invalid or intermediate is reported as unknown. Does no I/O.
 class GoosePositionSource final : public MeasurementSource, public FrameHandler {
  public:
   /// Throws InputError if an input names no breaker or disconnector of the substation.
@@ -44,6 +44,9 @@ class GoosePositionSource final : public MeasurementSource, public FrameHandler 
     std::uint32_t sq_num = 0;
     /// Empty if the last message had no usable position.
     std::optional<bool> is_open;
+    /// While an intermediate position follows a usable one: the time at which the switch must have completed its
+    /// travel.
+    Timestamp travel_deadline;
     /// Of the first usable message. In another layout, the indices of `input` may select another signal.
     std::optional<std::size_t> layout_digest;
 
