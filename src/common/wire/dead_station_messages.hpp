@@ -34,7 +34,8 @@ struct DeadStationSample {
   static constexpr std::uint8_t kHasUnreliableOutflowBit = 1U << 3U;
   /// A breaker is open, or has just closed.
   static constexpr std::uint8_t kMayEnergizeBit = 1U << 4U;
-  /// The current in a phase of one terminal has changed, as it does when a fault begins, evolves or ends.
+  /// The current in a phase of one terminal has changed, as it does when a fault begins, evolves or ends. A change of
+  /// DeadStationReport::omitted_breakers counts too, so that every tick of a window selects the same breakers.
   static constexpr std::uint8_t kHasStepBit = 1U << 5U;
   static constexpr double kVoltageUnitsPerPu = 100;
 
@@ -69,6 +70,11 @@ struct DeadStationReport {
   /// The sender reports only because another far end does.
   bool is_echo = false;
   bool is_station_heard = false;
+  /// Bit `index`: the far end's breaker of that index among its own in ZoneConfig::breakers leads to no line of the
+  /// station, because a disconnector isolates that line.
+  std::uint8_t omitted_breakers = 0;
+  /// The positive-sequence current at `tick` that may feed a fault in the far end itself, behind an open switch.
+  CompactCurrent stub_current;
   /// Oldest first. The last is of `tick`.
   std::array<DeadStationSample, kDeadStationSampleCount> samples{};
   StaticVector<FarTerminalReading, kMaxFarTerminalsPerSubstation> readings;

@@ -16,7 +16,7 @@ DeadStationExchange::DeadStationExchange(const SubstationConfig& config, Message
     if (!zone.dead_station) {
       continue;
     }
-    zones_.push_back({DeadStationStore(zone), DeadStationSampler(config, *zone.dead_station),
+    zones_.push_back({DeadStationStore(zone), DeadStationSampler(config, zone),
                       &*std::ranges::find(config.areas, zone.area, &AreaConfig::id)});
     heard_at_[zone.dead_station->substation] = started_at;
     for (const NodeId far_end : zones_.back().store.get_far_ends()) {

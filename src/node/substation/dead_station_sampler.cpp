@@ -56,8 +56,9 @@ std::uint8_t find_terminal_flags(const TerminalRecord& record) {
 
 }  // namespace
 
-DeadStationSampler::DeadStationSampler(const SubstationConfig& config, const DeadStationConfig& station)
-    : interval_(get_sample_interval(station)) {
+DeadStationSampler::DeadStationSampler(const SubstationConfig& config, const ZoneConfig& zone)
+    : interval_(get_sample_interval(zone.dead_station.value())), ends_(config, zone) {
+  const DeadStationConfig& station = *zone.dead_station;
   for (const FarTerminal& far : station.far_terminals) {
     if (far.substation != config.id) {
       continue;
@@ -161,6 +162,9 @@ void DeadStationSampler::add_sample(const Measurement& measurement, std::span<co
     report_.readings.push_back({record.terminal, record.direction, record.flags, record.currents});
     report_.readings.back().currents.overcurrent_phases = 0;
   }
+  const std::uint8_t previously_omitted = report_.omitted_breakers;
+  ends_.update_report(measurement, records, report_);
+  sample.flags |= report_.omitted_breakers != previously_omitted ? DeadStationSample::kHasStepBit : 0;
   encode_sequences(currents, sample);
   sample.voltage = {round_to_int8(highest_voltage.real() * DeadStationSample::kVoltageUnitsPerPu),
                     round_to_int8(highest_voltage.imag() * DeadStationSample::kVoltageUnitsPerPu)};

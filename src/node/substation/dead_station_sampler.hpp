@@ -3,22 +3,21 @@
 #include <bitset>
 #include <span>
 
-#include "common/core/measurement.hpp"
-#include "common/wire/dead_station_messages.hpp"
+#include "node/substation/dead_station_ends.hpp"
 
 namespace wabp {
 
 /// Keeps the recent samples of one substation's terminals in one dead-station zone.
 class DeadStationSampler {
  public:
-  /// `config` and `station` must outlive the sampler.
-  DeadStationSampler(const SubstationConfig& config, const DeadStationConfig& station);
+  /// `config` must outlive the sampler. `zone` has ZoneConfig::dead_station.
+  DeadStationSampler(const SubstationConfig& config, const ZoneConfig& zone);
 
   /// `measurement.tick` is a multiple of get_sample_interval(), and `records` are those of the whole substation.
   void add_sample(const Measurement& measurement, std::span<const TerminalRecord> records);
   void discard_samples();
 
-  /// Has the tick, samples and readings of the latest add_sample().
+  /// Has the fields that the latest add_sample() has measured.
   const DeadStationReport& get_report() const { return report_; }
   /// Returns whether the current has changed about one delay before the latest sample.
   bool is_report_due() const { return (changes_ & due_changes_).any(); }
@@ -59,6 +58,7 @@ class DeadStationSampler {
 
   std::chrono::milliseconds interval_;
   std::vector<Terminal> terminals_;
+  DeadStationEnds ends_;
   DeadStationReport report_;
   /// Those of the latest samples, oldest first.
   std::array<SequenceCurrents, 3> recent_currents_{};

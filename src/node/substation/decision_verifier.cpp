@@ -19,6 +19,13 @@ bool has_expected_breakers(const Decision& decision, std::span<const ZoneTermina
   });
 }
 
+Verdict verify_selection(const Decision& decision, const LocalZone& zone, const SubstationConfig& config,
+                         const Evidence& evidence) {
+  const BreakerSelection expected = select_breakers(*zone.config, evidence);
+  return has_expected_breakers(decision, as_span(expected), zone, config) ? Verdict::executed
+                                                                          : Verdict::config_mismatch;
+}
+
 /// Collects a record for each terminal that the substation's own configuration requires.
 std::optional<Verdict> collect_evidence(const ProvenDecision& content, const LocalZone& zone,
                                         const StationServices& station, Evidence& evidence) {
@@ -67,8 +74,9 @@ Verdict verify_decision(const ProvenDecision& content, const LocalZone& zone, co
     return Verdict::window_closed;
   }
   if (zone.config->dead_station) {
-    return station.dead_stations.verify_window(content.decision.window, *settings, content.evidence_tick, now,
-                                               evidence);
+    const Verdict verdict =
+        station.dead_stations.verify_window(content.decision.window, *settings, content.evidence_tick, now, evidence);
+    return verdict == Verdict::executed ? verify_selection(content.decision, zone, station.config, evidence) : verdict;
   }
   if (const std::optional<Verdict> rejection = collect_evidence(content, zone, station, evidence)) {
     return *rejection;
@@ -82,12 +90,7 @@ Verdict verify_decision(const ProvenDecision& content, const LocalZone& zone, co
   if (!result.is_trip || result.window != content.decision.window) {
     return Verdict::rule_not_satisfied;
   }
-  if (is_selectable) {
-    const BreakerSelection expected = select_breakers(*zone.config, evidence);
-    return has_expected_breakers(content.decision, as_span(expected), zone, station.config) ? Verdict::executed
-                                                                                            : Verdict::config_mismatch;
-  }
-  return Verdict::executed;
+  return is_selectable ? verify_selection(content.decision, zone, station.config, evidence) : Verdict::executed;
 }
 
 }  // namespace wabp

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <bitset>
+#include <utility>
 
 #include "protection/rule/two_core_check.hpp"
 
@@ -27,23 +28,6 @@ EndRecords find_end_records(const ZoneEnd& end, const Evidence& evidence) {
 
 bool is_end_isolated(const EndRecords& records) {
   return std::ranges::all_of(records, [](const TerminalRecord* record) { return record->end.is_isolated; });
-}
-
-/// Returns whether no current leaves the part of a zone that `records` bound, with some choice of their cores.
-bool is_part_balanced(const ZoneSettings& settings, ZoneRecords records) {
-  return any_core_choice(records, [&](const auto& choice) {
-    return std::ranges::all_of(std::array{0, 1, 2}, [&](std::size_t phase) {
-      IntegerPhasor sum;
-      std::int64_t largest = 0;
-      std::int64_t tolerance = settings.pickup_milli_pu * kCurrentUnitsPerPu / 2000;
-      for (const PhaseCurrents* currents : choice) {
-        sum += decode_phase(*currents, phase);
-        largest = std::max(largest, compute_magnitude(decode_phase(*currents, phase)));
-        tolerance += std::abs(currents->charging_bound * get_scale(*currents));
-      }
-      return compute_magnitude(sum) <= tolerance + largest * kBayErrorPercent / 100;
-    });
-  });
 }
 
 /// Saturation by a through current unbalances a healthy part too, but does not couple its ends.
@@ -175,7 +159,37 @@ void omit_healthy_busbars(const ZoneConfig& zone, const Evidence& evidence, Brea
   breakers.erase(std::remove_if(breakers.begin(), breakers.end(), is_omitted), breakers.end());
 }
 
+/// Each far end of a dead station has selected among its own breakers.
+void omit_isolated_far_ends(const ZoneConfig& zone, const Evidence& evidence, BreakerSelection& breakers) {
+  for (const FarTerminal& far : zone.dead_station->far_terminals) {
+    const auto tagged = std::ranges::find(evidence.records, far.terminal,
+                                          [](const TaggedRecord& candidate) { return candidate.record.terminal; });
+    std::uint32_t mask = tagged != evidence.records.end() ? tagged->record.omitted_breakers.mask : 0;
+    for (const ZoneTerminal& breaker : zone.breakers) {
+      if (breaker.substation == far.substation && (std::exchange(mask, mask >> 1U) & 1U) != 0) {
+        breakers.erase(std::remove(breakers.begin(), breakers.end(), breaker), breakers.end());
+      }
+    }
+  }
+}
+
 }  // namespace
+
+bool is_part_balanced(const ZoneSettings& settings, ZoneRecords records) {
+  return any_core_choice(records, [&](const auto& choice) {
+    return std::ranges::all_of(std::array{0, 1, 2}, [&](std::size_t phase) {
+      IntegerPhasor sum;
+      std::int64_t largest = 0;
+      std::int64_t tolerance = settings.pickup_milli_pu * kCurrentUnitsPerPu / 2000;
+      for (const PhaseCurrents* currents : choice) {
+        sum += decode_phase(*currents, phase);
+        largest = std::max(largest, compute_magnitude(decode_phase(*currents, phase)));
+        tolerance += std::abs(currents->charging_bound * get_scale(*currents));
+      }
+      return compute_magnitude(sum) <= tolerance + largest * kBayErrorPercent / 100;
+    });
+  });
+}
 
 void check_decision(const ZoneConfig& zone, const Decision& decision, const Evidence& evidence) {
   for (const TerminalId breaker : decision.breakers) {
@@ -245,7 +259,9 @@ bool are_disconnectors_proven(const ZoneSettings& settings, ZoneRecords records)
 
 BreakerSelection select_breakers(const ZoneConfig& zone, const Evidence& evidence) {
   BreakerSelection breakers(zone.breakers.begin(), zone.breakers.end());
-  if (zone.ends) {
+  if (zone.dead_station) {
+    omit_isolated_far_ends(zone, evidence, breakers);
+  } else if (zone.ends) {
     omit_balanced_parts(zone, evidence, breakers);
   } else if (zone.far_breakers) {
     omit_far_breakers(zone, evidence.records.front().record, breakers);

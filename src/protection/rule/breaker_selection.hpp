@@ -10,12 +10,15 @@ using BreakerSelection = StaticVector<ZoneTerminal, kMaxZoneBreakers>;
 
 /// Returns whether select_breakers() can return fewer than all of the zone's breakers.
 inline bool has_selectable_breakers(const ZoneConfig& zone) {
-  return zone.ends || zone.far_breakers || zone.busbar_breakers;
+  return zone.ends || zone.far_breakers || zone.busbar_breakers || zone.dead_station;
 }
 
 /// Returns ZoneConfig::breakers without those that an open disconnector separates from the fault. `evidence` must trip
 /// `zone`. A position thus decides only which breakers of a faulted zone trip, and never whether it is faulted.
 BreakerSelection select_breakers(const ZoneConfig& zone, const Evidence& evidence);
+
+/// Returns whether no current leaves the part of a zone that `records` bound, with some choice of their cores.
+bool is_part_balanced(const ZoneSettings& settings, ZoneRecords records);
 
 /// Checks the invariants of a decision that is commanded or executed: it names only breakers of `zone`, and `evidence`
 /// has a record of each terminal.

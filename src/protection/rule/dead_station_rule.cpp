@@ -179,6 +179,17 @@ class DeadStationEvaluation {
             (is_import(index) || 2 * compute_magnitude(sum_sequence(index, core, true)) > get_pickup()));
   }
 
+  /// Returns whether the newest change since `reference` is more than a fault in a far end's own bay can draw.
+  bool exceeds_stub_currents(std::size_t reference, std::size_t core) const {
+    std::int64_t stub_current = 0;
+    for (const DeadStationReport* report : reports_) {
+      stub_current += report->stub_current.get_value();
+    }
+    // Such a fault changes the station's load too.
+    return compute_magnitude(compute_change(kNewestSample, reference, core)) >
+           stub_current + std::min(stub_current, get_pickup());
+  }
+
   bool operates_with_core(std::size_t first, std::size_t core) const {
     const std::size_t reference = first - kReferenceDistance;
     const std::size_t settled = first + kSettlingDistance;
@@ -195,7 +206,7 @@ class DeadStationEvaluation {
         return false;
       }
     }
-    return is_sudden && still_flows;
+    return is_sudden && still_flows && exceeds_stub_currents(reference, core);
   }
 
   /// `first` is the first of the samples that operate without interruption.

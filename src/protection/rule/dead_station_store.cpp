@@ -78,8 +78,11 @@ Evidence DeadStationStore::make_evidence(Tick tick) const {
   Evidence evidence{.tick = tick};
   for (const DeadStationReport* report : find_reports(tick)) {
     for (const auto& [terminal, direction, flags, currents] : report->readings) {
-      evidence.records.push_back(
-          {{.terminal = terminal, .direction = direction, .flags = flags, .currents = currents}});
+      evidence.records.push_back({{.terminal = terminal,
+                                   .direction = direction,
+                                   .flags = flags,
+                                   .currents = currents,
+                                   .omitted_breakers = {report->omitted_breakers}}});
     }
   }
   return evidence;

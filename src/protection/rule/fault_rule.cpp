@@ -4,6 +4,7 @@
 
 #include "protection/rule/alignment.hpp"
 #include "protection/rule/breaker_selection.hpp"
+#include "protection/rule/end_fault.hpp"
 #include "protection/rule/one_core/ct_error_check.hpp"
 #include "protection/rule/persistence.hpp"
 #include "protection/rule/remote_tap.hpp"
@@ -135,7 +136,7 @@ class ZoneEvaluation {
         (summary_.has_direction(Direction::forward) || summary_.has_direction(Direction::unpolarized) ||
          summary_.has_direction(Direction::open)) &&
         differential.exceeds_threshold(kOperatePercent) && are_cts_cleared(differential) &&
-        are_disconnectors_proven(settings_, records_) &&
+        are_disconnectors_proven(settings_, records_) && !may_be_end_fault(settings_, records_) &&
         (kind_ != ZoneKind::transformer || !may_be_remote_tap_error(settings_, records_));
     const std::optional<RefusalReason> alignment_defect =
         is_operating ? find_alignment_defect(settings_, tick_, records_) : std::nullopt;
