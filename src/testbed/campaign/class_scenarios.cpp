@@ -97,6 +97,9 @@ std::string generate_scenario(FailureClass failure_class, std::uint64_t seed, co
   if (failure_class == FailureClass::stations || failure_class == FailureClass::station_failures) {
     return generate_stations_scenario(seed, area_sizes, failure_class == FailureClass::station_failures);
   }
+  if (failure_class == FailureClass::station_positions) {
+    return generate_station_positions_scenario(seed, area_sizes);
+  }
   if (failure_class == FailureClass::dead_station || failure_class == FailureClass::silent_station) {
     return generate_dead_station_scenario(seed, area_sizes, failure_class == FailureClass::dead_station);
   }

@@ -28,6 +28,7 @@ class DeadStationCheck {
     if (windows_.empty() && !timeline.is_down({Timestamp{}, kNever})) {
       return;
     }
+    find_station_plant();
     std::vector<TimeSpan> fault_spans;
     for (const Demand& demand : analysis_.demands) {
       if (demand.kind != DemandKind::breaker_failure && is_inside(demand)) {
@@ -52,9 +53,20 @@ class DeadStationCheck {
   }
   bool is_in_station(TerminalId breaker) const { return analysis_.get_substation(breaker) == station_.substation; }
 
+  /// Returns whether `region` has a line or transformer of the station, whatever the station's own switches are.
+  bool has_station_element(const Region& region) const {
+    return std::ranges::any_of(region.vertices, [this](VertexIndex vertex) { return elements_.contains(vertex); });
+  }
+
   bool is_inside(const Demand& demand) const {
-    return std::ranges::any_of(analysis_.plant.find_region(get_fault(demand).element.value(), std::nullopt).breakers,
-                               [this](TerminalId breaker) { return is_in_station(breaker); });
+    const Region region = analysis_.plant.find_region(get_fault(demand).element.value(), demand.span.from);
+    return has_station_element(region) ||
+           std::ranges::any_of(region.breakers, [this](TerminalId breaker) { return is_in_station(breaker); });
+  }
+
+  /// Returns whether no open disconnector separates the far `breaker` from the station's lines at `time`.
+  bool leads_to_station(TerminalId breaker, Timestamp time) const {
+    return has_station_element(analysis_.plant.find_failure_region(breaker, time));
   }
 
   /// Returns the breakers of other substations that are reached from `breakers` through those of the station. With a
@@ -77,19 +89,19 @@ class DeadStationCheck {
     return far_breakers;
   }
 
-  /// Also has those that lie between two of the station's lines.
-  const std::set<TerminalId>& get_all_far_breakers() {
-    if (all_far_breakers_.empty()) {
-      for (std::uint32_t id = 0; id < analysis_.description.topology.terminal_names.size(); ++id) {
-        if (const TerminalId breaker{id}; analysis_.get_breaker(breaker) == breaker && is_in_station(breaker)) {
-          const Region region = analysis_.plant.find_failure_region(breaker, std::nullopt);
-          all_far_breakers_.insert(region.breakers.begin(), region.breakers.end());
-          all_far_breakers_.insert(region.inner_breakers.begin(), region.inner_breakers.end());
-        }
+  /// Sets `elements_` and `all_far_breakers_`, with every disconnector taken as closed.
+  void find_station_plant() {
+    const NodeBreakerModel& model = analysis_.description.topology.plant;
+    for (std::uint32_t id = 0; id < analysis_.description.topology.terminal_names.size(); ++id) {
+      if (const TerminalId breaker{id}; analysis_.get_breaker(breaker) == breaker && is_in_station(breaker)) {
+        const Region region = analysis_.plant.find_failure_region(breaker, std::nullopt);
+        all_far_breakers_.insert(region.breakers.begin(), region.breakers.end());
+        all_far_breakers_.insert(region.inner_breakers.begin(), region.inner_breakers.end());
+        std::ranges::copy_if(region.vertices, std::inserter(elements_, elements_.end()),
+                             [&](VertexIndex vertex) { return vertex >= model.node_count; });
       }
-      std::erase_if(all_far_breakers_, [this](TerminalId breaker) { return is_in_station(breaker); });
     }
-    return all_far_breakers_;
+    std::erase_if(all_far_breakers_, [this](TerminalId breaker) { return is_in_station(breaker); });
   }
 
   bool belongs_to(const Window& window, TimeSpan span) const {
@@ -125,13 +137,18 @@ class DeadStationCheck {
       return;
     }
     const LoggedCommand& command = *execution.logged;
+    const Timestamp onset = execution.true_time - station_.delay;
     for (const TerminalId breaker : command.breakers) {
-      if (!get_all_far_breakers().contains(breaker)) {
+      if (!all_far_breakers_.contains(breaker)) {
         add_violation(report_, Promise::p6, "{} with breaker {}, which is at no far end of that station",
+                      analysis_.format_execution(window, execution), analysis_.get_terminal_name(breaker));
+      } else if (!leads_to_station(breaker, onset) && !leads_to_station(breaker, execution.true_time) &&
+                 !analysis_.plant.is_out_of_service(breaker, execution.true_time)) {
+        add_violation(report_, Promise::p6, "{} with breaker {}, whose line to that station is isolated",
                       analysis_.format_execution(window, execution), analysis_.get_terminal_name(breaker));
       }
     }
-    for (const TerminalId breaker : get_all_far_breakers()) {
+    for (const TerminalId breaker : all_far_breakers_) {
       const auto is_record = [&](const TerminalRecord& record) {
         return analysis_.get_breaker(record.terminal) == breaker;
       };
@@ -142,7 +159,8 @@ class DeadStationCheck {
         add_violation(report_, Promise::p1, "{} without a record of {}", analysis_.format_execution(window, execution),
                       analysis_.get_terminal_name(breaker));
       }
-      if (!std::ranges::binary_search(command.breakers, breaker)) {
+      if (!std::ranges::binary_search(command.breakers, breaker) && leads_to_station(breaker, execution.true_time) &&
+          analysis_.plant.is_breaker_closed(breaker, execution.true_time)) {
         add_violation(report_, Promise::p4, "{} without breaker {}, which is at a far end of that station",
                       analysis_.format_execution(window, execution), analysis_.get_terminal_name(breaker));
       }
@@ -166,6 +184,7 @@ class DeadStationCheck {
     for (const CommandResult& execution : history.executions) {
       for (const ZoneTerminal& breaker : zone_.breakers) {
         if (breaker.substation == execution.result.substation && execution.result.verdict == Verdict::executed &&
+            (!execution.logged || std::ranges::binary_search(execution.logged->breakers, breaker.terminal)) &&
             std::ranges::count(tripped_breakers, breaker.terminal) == 0) {
           tripped_breakers.push_back(breaker.terminal);
         }
@@ -244,6 +263,9 @@ class DeadStationCheck {
   Report& report_;
   /// In ascending order.
   std::vector<const IndexedWindow*> windows_;
+  /// The lines, transformers and feeders that end in the station.
+  std::set<VertexIndex> elements_;
+  /// Also has those that lie between two of the station's lines.
   std::set<TerminalId> all_far_breakers_;
 };
 

@@ -73,6 +73,22 @@ void start_trip_input_failure(PowerSystem& system, TerminalId breaker, const Ins
   }
 }
 
+/// `device` is a disconnector's SwitchIndex or a breaker's TerminalId.
+void fail_position_input(PowerSystem& system, auto device, const InstrumentFailureAction& action) {
+  const std::optional<TerminalId> terminal = system.publisher.set_position_failure(device, action.kind, true);
+  InstrumentFailure failure{terminal.value_or(TerminalId{}), std::string(get_name(action.kind)),
+                            system.timeline.get_present()};
+  if (action.duration) {
+    failure.until = failure.from + *action.duration;
+    system.timeline.schedule_after(*action.duration, [&system, device, kind = action.kind] {
+      system.publisher.set_position_failure(device, kind, false);
+    });
+  }
+  if (terminal) {
+    system.record.instrument_failures.push_back(failure);
+  }
+}
+
 }  // namespace
 
 void start_power_swing(PowerSystem& system, AreaId area, Duration duration) {
@@ -152,18 +168,27 @@ void start_dc_loss(PowerSystem& system, NodeId substation, std::optional<Duratio
   }
 }
 
-void start_wrong_position(PowerSystem& system, SwitchIndex disconnector, std::optional<Duration> duration) {
-  const std::optional<TerminalId> terminal = system.publisher.set_position_error(disconnector, true);
-  InstrumentFailure failure{terminal.value_or(TerminalId{}),
-                            std::string(get_name(InstrumentFailureKind::wrong_position)),
-                            system.timeline.get_present()};
-  if (duration) {
-    failure.until = failure.from + *duration;
-    system.timeline.schedule_after(
-        *duration, [&system, disconnector] { system.publisher.set_position_error(disconnector, false); });
+void start_position_failure(PowerSystem& system, const InstrumentFailureAction& action) {
+  const Plan& plan = system.plan;
+  if (const std::optional<SwitchIndex> disconnector = find_disconnector(plan.grid, action.target)) {
+    fail_position_input(system, *disconnector, action);
+    return;
   }
-  if (terminal) {
-    system.record.instrument_failures.push_back(failure);
+  if (const std::optional<TerminalId> breaker = find_breaker(plan, action.target)) {
+    fail_position_input(system, *breaker, action);
+    return;
+  }
+  const SubstationIndex substation = to_underlying(find_node(plan, action.target).value());
+  for (SwitchIndex index = 0; index < plan.grid.switches.size(); ++index) {
+    if (const Switch& device = plan.grid.switches[index];
+        device.kind == SwitchKind::disconnector && plan.grid.buses[device.buses[0]].substation == substation) {
+      fail_position_input(system, index, action);
+    }
+  }
+  for (const TerminalId terminal : plan.substation_terminals[substation]) {
+    if (system.circuit.has_breaker(terminal)) {
+      fail_position_input(system, terminal, action);
+    }
   }
 }
 
@@ -171,9 +196,9 @@ void operate_switch(PowerSystem& system, const SwitchAction& action) {
   const std::optional<SwitchIndex> disconnector = find_disconnector(system.plan.grid, action.name);
   const ConnectionIndex connection =
       disconnector ? *disconnector : system.circuit.get_breaker_index(find_breaker(system.plan, action.name).value());
-  if (system.switchgear.operate_switch(connection, action.state == SwitchState::closed) && disconnector &&
+  if (system.switchgear.operate_switch(connection, action.state == SwitchState::closed) &&
       action.position_delay > 0ms) {
-    start_wrong_position(system, *disconnector, action.position_delay);
+    start_position_failure(system, {action.name, InstrumentFailureKind::wrong_position, action.position_delay});
   }
 }
 

@@ -19,8 +19,8 @@ void start_open_end(PowerSystem& system, TerminalId terminal, std::optional<Dura
 
 void start_dc_loss(PowerSystem& system, NodeId substation, std::optional<Duration> duration);
 
-/// The disconnector's position input reads the opposite of its state.
-void start_wrong_position(PowerSystem& system, SwitchIndex disconnector, std::optional<Duration> duration);
+/// `action.kind` is that of a position, and `action.target` names a switch or a substation.
+void start_position_failure(PowerSystem& system, const InstrumentFailureAction& action);
 
 /// Throws std::bad_optional_access if no switch has the action's name.
 void operate_switch(PowerSystem& system, const SwitchAction& action);

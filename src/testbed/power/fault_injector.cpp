@@ -64,8 +64,39 @@ void FaultInjector::inject_fault(const PlannedFault& planned, const FaultPlaceme
     std::ranges::copy(system_.circuit.find_backup_breakers(*record.stuck_breaker),
                       std::back_inserter(fault.isolating_breakers));
   }
+  if (const std::optional<EndFaultSite> site = find_end_fault_site(system_.plan, action)) {
+    place_end_fault(*site, fault, record);
+  }
   system_.record.faults.push_back(std::move(record));
   begin_period(fault);
+}
+
+/// Behind a closed breaker, no measurement tells the fault from one of the measured side with that breaker stuck, so it
+/// is recorded as such. That also holds if the trip of the measured side would open no breaker.
+void FaultInjector::place_end_fault(const EndFaultSite& site, ActiveFault& fault, InjectedFault& record) const {
+  const Plan& plan = system_.plan;
+  fault.end_fault = site;
+  fault.short_circuit = make_short_circuit(plan.grid, site.site, fault.short_circuit.type, record.resistance_ohm);
+  record.zone = site.measured_side < plan.grid.buses.size()
+                    ? plan.bus_zones[site.measured_side]
+                    : get_branch_zone(plan, site.measured_side - plan.grid.buses.size()).id;
+  std::vector<TerminalId> closed_breakers = system_.circuit.find_present_region(site.measured_side).breakers;
+  std::erase_if(closed_breakers, [this](TerminalId breaker) { return !system_.solver.is_breaker_closed(breaker); });
+  if (system_.solver.is_breaker_closed(site.breaker) ||
+      (closed_breakers.empty() && record.zone != fault.placement.zone)) {
+    record.element = site.measured_side;
+    record.stuck_breaker = site.breaker;
+    record.necessary_breakers = closed_breakers;
+    std::ranges::copy(closed_breakers, std::back_inserter(fault.isolating_breakers));
+  }
+}
+
+void FaultInjector::publish_end_fault_current(const ActiveFault& fault, const ThreePhase& current) {
+  if (fault.end_fault) {
+    const TerminalId breaker = fault.end_fault->breaker;
+    const bool is_behind = get_terminal(system_.plan, breaker).node == fault.end_fault->connected_side;
+    system_.publisher.set_feeder_fault_current(breaker, scale_phasors(current, is_behind ? 1 : -1));
+  }
 }
 
 bool FaultInjector::is_faulted(ZoneId zone) const {
@@ -180,6 +211,7 @@ void FaultInjector::solve_network() {
   const std::vector<ShortCircuitResult>& results = system_.solver.solve_network(short_circuits);
   for (std::size_t index = 0; index < results.size(); ++index) {
     update_detectability(*active_faults_[index], results[index].current);
+    publish_end_fault_current(*active_faults_[index], results[index].current);
     active_faults_[index]->is_extinguished = !results[index].is_energized;
     record_stuck_breaker_gap(*active_faults_[index]);
     if (std::exchange(active_faults_[index]->is_saturation_pending, false)) {
@@ -210,7 +242,8 @@ void FaultInjector::update_detectability(ActiveFault& fault, const ThreePhase& c
 void FaultInjector::record_stuck_breaker_gap(ActiveFault& fault) {
   const InjectedFault& record = system_.record.faults[fault.record_index];
   std::vector<StuckBreakerGap>& gaps = system_.record.stuck_breaker_gaps;
-  const bool is_gap = record.stuck_breaker && record.periods.size() == 1 && !fault.is_extinguished &&
+  const bool is_gap = record.stuck_breaker && !fault.end_fault && record.periods.size() == 1 &&
+                      !fault.is_extinguished &&
                       system_.solver.get_max_phase_current(*record.stuck_breaker) < kDetectableBreakerCurrentPu;
   if (is_gap && !fault.gap_index) {
     fault.gap_index = gaps.size();
@@ -239,8 +272,9 @@ void FaultInjector::end_period(const ActiveFault& fault) {
         std::max<Timestamp>(tick + kMinTripDuration, system_.timeline.get_present() + kRelayResetTime),
         [this, terminal = breaker] { system_.publisher.set_trip_inputs(terminal, TripInputCause::relay_trip, false); });
   }
+  publish_end_fault_current(fault, {});
   const bool is_first_period = record.periods.size() == 1;
-  if (is_first_period && record.stuck_breaker) {
+  if (is_first_period && record.stuck_breaker && !fault.end_fault) {
     const TerminalId terminal = *record.stuck_breaker;
     const bool is_isolating = std::ranges::count(fault.breakers, terminal) > 0;
     system_.timeline.schedule_after(kStuckBreakerIsolationDelay, [this, terminal, is_isolating] {

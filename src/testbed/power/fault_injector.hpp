@@ -3,6 +3,7 @@
 #include <memory>
 #include <vector>
 
+#include "testbed/power/end_fault_site.hpp"
 #include "testbed/power/planned_fault.hpp"
 #include "testbed/power/power_system.hpp"
 
@@ -50,8 +51,12 @@ class FaultInjector {
     double pickup_integral_ms = 0;
     /// The open element of GridRecord::stuck_breaker_gaps.
     std::optional<std::size_t> gap_index;
+    std::optional<EndFaultSite> end_fault;
   };
 
+  void place_end_fault(const EndFaultSite& site, ActiveFault& fault, InjectedFault& record) const;
+  /// Adds `current` to the reading of the CT of an end fault.
+  void publish_end_fault_current(const ActiveFault& fault, const ThreePhase& current);
   void begin_period(const ActiveFault& fault);
   void schedule_primary_relays(const std::shared_ptr<ActiveFault>& fault);
   void schedule_backup_relays(const std::shared_ptr<ActiveFault>& fault);

@@ -29,11 +29,16 @@ enum class InstrumentFailureKind : std::uint8_t {
   ct_open,
   ct_reversed,
   wrong_position,
+  missing_position,
   trip_input_stuck,
   trip_input_lost
 };
-BOOST_DESCRIBE_ENUM(InstrumentFailureKind, vt_fuse, ct_open, ct_reversed, wrong_position, trip_input_stuck,
-                    trip_input_lost)
+BOOST_DESCRIBE_ENUM(InstrumentFailureKind, vt_fuse, ct_open, ct_reversed, wrong_position, missing_position,
+                    trip_input_stuck, trip_input_lost)
+
+constexpr bool is_position_failure(InstrumentFailureKind kind) {
+  return kind == InstrumentFailureKind::wrong_position || kind == InstrumentFailureKind::missing_position;
+}
 
 /// What the fault rule assumes of a CT with one core.
 inline constexpr std::uint8_t kDefaultMinTimeToSaturateMs = 4;
@@ -64,6 +69,8 @@ struct FaultAction {
   std::string element_name;
   /// If not empty, the breaker of this name does not open, whatever `stuck_breaker` says.
   std::string stuck_breaker_name;
+  /// If not empty, the fault lies between the breaker of this name and its CT, which is on the side of `element_name`.
+  std::string end_fault_breaker_name;
   /// Primary relays first clear a line's `ag` fault with one pole of each breaker.
   bool single_pole = false;
   /// Primary relays do not operate after the reclose onto a permanent fault.
@@ -93,7 +100,7 @@ struct OverloadAction {
 
 struct InstrumentFailureAction {
   /// `terminal:NAME`, a terminal's name, a substation's name (one of its line terminals is drawn), or empty (a line
-  /// terminal of the area is drawn). For `wrong_position`, a disconnector's name.
+  /// terminal of the area is drawn). For a position, the name of a switch, or of a substation for all of its own.
   std::string target;
   InstrumentFailureKind kind = InstrumentFailureKind::ct_open;
   /// Lasts to the end of the run if absent.
@@ -113,7 +120,7 @@ struct SwitchAction {
   /// Of a breaker or a disconnector.
   std::string name;
   SwitchState state = SwitchState::open;
-  /// Of a disconnector: how long its position input still reads the former state.
+  /// How long its position input still reads the former state.
   Duration position_delay{};
 };
 

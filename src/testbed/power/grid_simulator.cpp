@@ -165,8 +165,8 @@ class GridSimulator::Implementation {
     } else if (const auto* overload = std::get_if<OverloadAction>(&event.action)) {
       start_overload(system_, event.area, overload->duration);
     } else if (const auto* failure = std::get_if<InstrumentFailureAction>(&event.action)) {
-      if (failure->kind == InstrumentFailureKind::wrong_position) {
-        start_wrong_position(system_, find_disconnector(system_.plan.grid, failure->target).value(), failure->duration);
+      if (is_position_failure(failure->kind)) {
+        start_position_failure(system_, *failure);
       } else if (const std::optional<TerminalId> terminal = resolve_target(event, failure->target)) {
         start_instrument_failure(system_, *terminal, *failure);
       }

@@ -67,17 +67,6 @@ std::vector<FaultLoop> make_fault_loops(const std::vector<ShortCircuit>& short_c
   return loops;
 }
 
-/// Returns the sites on both sides of `breaker`, in the direction of SequenceNetworks::get_current.
-std::array<FaultSite, 2> find_breaker_sites(const Plan& plan, TerminalId breaker) {
-  const PlanTerminal& end = get_terminal(plan, breaker);
-  if (end.switch_index) {
-    const auto& buses = plan.grid.switches[*end.switch_index].buses;
-    return {FaultSite{buses[0]}, FaultSite{buses[1]}};
-  }
-  const BusIndex bus = plan.grid.branches[end.branch.value()].buses[end.end_index];
-  return {FaultSite{bus}, FaultSite{bus, end.branch, {end.end_index, 1}}};
-}
-
 /// By default Eigen divides a product into blocks by the processor's cache sizes, which changes the order of its sums.
 void fix_eigen_block_sizes() {
   static std::once_flag flag;
@@ -141,6 +130,16 @@ FaultSite make_branch_site(const GridModel& grid, BranchIndex branch, std::size_
 FaultSite make_branch_site(const Plan& plan, TerminalId terminal, double position) {
   const PlanTerminal& end = get_terminal(plan, terminal);
   return make_branch_site(plan.grid, end.branch.value(), end.end_index, position);
+}
+
+std::array<FaultSite, 2> find_breaker_sites(const Plan& plan, TerminalId breaker) {
+  const PlanTerminal& end = get_terminal(plan, breaker);
+  if (end.switch_index) {
+    const auto& buses = plan.grid.switches[*end.switch_index].buses;
+    return {FaultSite{buses[0]}, FaultSite{buses[1]}};
+  }
+  const BusIndex bus = plan.grid.branches[end.branch.value()].buses[end.end_index];
+  return {FaultSite{bus}, FaultSite{bus, end.branch, {end.end_index, 1}}};
 }
 
 ShortCircuit make_short_circuit(const GridModel& grid, const FaultSite& site, FaultType type, double resistance_ohm) {

@@ -34,6 +34,9 @@ FaultSite make_branch_site(const GridModel& grid, BranchIndex branch, std::size_
 /// The same from `terminal`, which is a branch's own.
 FaultSite make_branch_site(const Plan& plan, TerminalId terminal, double position);
 
+/// Returns the sites on both sides of `breaker`, in the direction of SequenceNetworks::get_current.
+std::array<FaultSite, 2> find_breaker_sites(const Plan& plan, TerminalId breaker);
+
 ShortCircuit make_short_circuit(const GridModel& grid, const FaultSite& site, FaultType type, double resistance_ohm);
 
 /// Solves a grid's steady state with any number of simultaneous short circuits and open switches.

@@ -62,8 +62,10 @@ ChannelState StatePublisher::CurrentChannel::advance_state(double dc_decay, Phas
     dc_offsets[phase] = dc_decay * dc_offsets[phase] + ((previous[phase] - phasors[phase]) * carrier).real();
     state.dc_offsets[phase] = to_channel_units(dc_offsets[phase]);
   }
-  state.is_breaker_closed = is_breaker_closed;
+  state.is_breaker_closed = !position_failures.reads_open(is_breaker_closed);
+  state.has_position = position_failures.missing_count == 0;
   state.open_disconnectors = open_disconnectors;
+  state.unknown_disconnectors = unknown_disconnectors;
   state.ct_condition = encode_condition();
   state.asserted_trip_inputs =
       (relay_trip_count > 0 ? kSimulatedTripInputMask : 0) | (stuck_input_count > 0 ? failed_input_mask : 0);
@@ -90,7 +92,7 @@ StatePublisher::StatePublisher(const Plan& plan, const NetworkSolver& solver)
       voltages_(plan.grid.buses.size()),
       currents_(plan.terminals.size()),
       stations_(plan.grid.substations.size()),
-      position_error_counts_(plan.grid.switches.size()) {
+      disconnector_failures_(plan.grid.switches.size()) {
   std::map<std::string_view, SwitchIndex> switch_indices;
   for (const Switch& device : plan.grid.switches) {
     switch_indices.emplace(device.name, switch_indices.size());
@@ -135,8 +137,9 @@ void StatePublisher::set_core_gain(TerminalId terminal, std::size_t core_index, 
   modify_channel(terminal).core_gains.at(core_index).set_gain(distortion, gain);
 }
 
-std::optional<TerminalId> StatePublisher::set_position_error(SwitchIndex disconnector, bool is_present) {
-  position_error_counts_[disconnector] += is_present ? 1 : -1;
+std::optional<TerminalId> StatePublisher::set_position_failure(SwitchIndex disconnector, InstrumentFailureKind kind,
+                                                               bool is_present) {
+  disconnector_failures_[disconnector].set_failure(kind, is_present);
   const SubstationIndex substation = plan_.grid.buses[plan_.grid.switches[disconnector].buses[0]].substation;
   stations_[substation].is_update_forced = true;
   for (const TerminalId terminal : plan_.substation_terminals[substation]) {
@@ -147,11 +150,17 @@ std::optional<TerminalId> StatePublisher::set_position_error(SwitchIndex disconn
   return std::nullopt;
 }
 
+std::optional<TerminalId> StatePublisher::set_position_failure(TerminalId breaker, InstrumentFailureKind kind,
+                                                               bool is_present) {
+  modify_channel(breaker).position_failures.set_failure(kind, is_present);
+  return breaker;
+}
+
 std::uint8_t StatePublisher::read_open_disconnectors(const CurrentChannel& channel) const {
   std::uint8_t bits = 0;
   for (std::size_t index = 0; index < channel.disconnectors.size(); ++index) {
     const SwitchIndex disconnector = channel.disconnectors[index];
-    if (solver_.is_switch_closed(disconnector) == (position_error_counts_[disconnector] > 0)) {
+    if (disconnector_failures_[disconnector].reads_open(solver_.is_switch_closed(disconnector))) {
       bits |= 1U << index;
     }
   }
@@ -253,6 +262,11 @@ void StatePublisher::fill_channels(std::size_t station_index, bool has_dc_offset
     channel.published = solver_.get_current(terminal);
     channel.is_breaker_closed = solver_.is_breaker_closed(terminal);
     channel.open_disconnectors = read_open_disconnectors(channel);
+    channel.unknown_disconnectors = 0;
+    for (std::size_t index = 0; index < channel.disconnectors.size(); ++index) {
+      const bool is_missing = disconnector_failures_[channel.disconnectors[index]].missing_count > 0;
+      channel.unknown_disconnectors |= is_missing ? 1U << index : 0;
+    }
     update_.channels.push_back(channel.advance_state(dc_decay, carrier));
     station.dc_offset_pu =
         std::max({station.dc_offset_pu, std::ranges::max(channel.dc_offsets), -std::ranges::min(channel.dc_offsets)});

@@ -35,12 +35,13 @@ class StatePublisher {
   /// unless it is a few times `load_pu` or less.
   void begin_saturation(TerminalId terminal, double load_pu, std::uint8_t min_time_to_saturate_ms);
   void end_saturation(TerminalId terminal);
-  /// While an error is present, the disconnector's position reads inverted. Errors are counted. Returns the breaker of
-  /// a terminal that has this position as an input, if any has.
-  std::optional<TerminalId> set_position_error(SwitchIndex disconnector, bool is_present);
+  /// Begins or ends one failure of a position input, which then reads inverted or is missing. Returns the breaker of a
+  /// terminal that has this position as an input, if any has.
+  std::optional<TerminalId> set_position_failure(SwitchIndex disconnector, InstrumentFailureKind kind, bool is_present);
+  std::optional<TerminalId> set_position_failure(TerminalId breaker, InstrumentFailureKind kind, bool is_present);
   /// Begins or ends one cause of the breaker's trip inputs. A failure affects one input, and always the same.
   void set_trip_inputs(TerminalId breaker, TripInputCause cause, bool is_present);
-  /// Adds the current of a fault behind the terminal's CT, which the solver has on the bus.
+  /// Adds the current of a fault that the terminal's CT measures, but that the solver has on the CT's other side.
   void set_feeder_fault_current(TerminalId terminal, const ThreePhase& current);
   /// Makes currents jump at each step.
   void disable_dc_offsets() { has_dc_offsets_ = false; }
@@ -60,6 +61,16 @@ class StatePublisher {
     void set_gain(DistortionId distortion, const ThreePhase& gain);
     ThreePhase apply_gains(ThreePhase phasors) const;
   };
+  /// The present failures of one position input.
+  struct PositionFailures {
+    int wrong_count = 0;
+    int missing_count = 0;
+
+    void set_failure(InstrumentFailureKind kind, bool is_present) {
+      (kind == InstrumentFailureKind::wrong_position ? wrong_count : missing_count) += is_present ? 1 : -1;
+    }
+    bool reads_open(bool is_closed) const { return missing_count == 0 && is_closed == (wrong_count > 0); }
+  };
   struct VoltageChannel {
     SequenceValues published{};
     GainSet gains;
@@ -70,6 +81,8 @@ class StatePublisher {
     /// In the order of TerminalConfig::disconnectors.
     std::vector<SwitchIndex> disconnectors;
     std::uint8_t open_disconnectors = 0;
+    std::uint8_t unknown_disconnectors = 0;
+    PositionFailures position_failures;
     int relay_trip_count = 0;
     int stuck_input_count = 0;
     int lost_input_count = 0;
@@ -112,7 +125,7 @@ class StatePublisher {
   std::vector<CurrentChannel> currents_;
   std::vector<Station> stations_;
   /// For each switch.
-  std::vector<int> position_error_counts_;
+  std::vector<PositionFailures> disconnector_failures_;
   StationUpdate update_;
   bool has_dc_offsets_ = true;
 };

@@ -195,12 +195,18 @@ void Switchyard::publish_stream(std::size_t stream_index, Tick tick, bool is_val
 
 void Switchyard::publish_positions(const Measurement& measurement) {
   FrameBuffer positions;
+  const auto append_position = [&](bool is_known, bool is_closed) {
+    // A double point of two bits: 01 is open, 10 closed, and 11 the bad state.
+    const unsigned bits = !is_known ? 0b11 : is_closed ? 0b10 : 0b01;
+    append_element(positions, kBitStringDataTag, std::array<std::uint8_t, 2>{6, static_cast<std::uint8_t>(bits << 6U)});
+  };
   for (const std::size_t index : wired_terminals_) {
-    append_unsigned(positions, kBooleanDataTag, measurement.terminals[index].is_breaker_closed);
+    append_position(measurement.terminals[index].has_position, measurement.terminals[index].is_breaker_closed);
   }
   for (const DisconnectorInput& input : disconnectors_) {
-    append_unsigned(positions, kBooleanDataTag,
-                    (measurement.terminals[input.terminal_index].open_disconnectors >> input.bit & 1U) == 0);
+    const TerminalMeasurement& terminal = measurement.terminals[input.terminal_index];
+    append_position((terminal.unknown_disconnectors >> input.bit & 1U) == 0,
+                    (terminal.open_disconnectors >> input.bit & 1U) == 0);
   }
   for (const std::size_t index : wired_terminals_) {
     const TripInputs& inputs = measurement.terminals[index].trip_inputs;

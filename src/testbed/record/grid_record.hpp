@@ -64,7 +64,7 @@ struct BreakerOperation {
 
 struct InstrumentFailure {
   TerminalId terminal{};
-  /// "vt_fuse", "ct_open", "ct_reversed", or "wrong_position" of one of the terminal's disconnectors.
+  /// "vt_fuse", "ct_open", "ct_reversed", or "wrong_position" or "missing_position" of one of the terminal's switches.
   std::string kind;
   Timestamp from;
   std::optional<Timestamp> until;

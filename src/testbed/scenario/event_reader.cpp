@@ -128,6 +128,10 @@ class EventReader {
     if (read_plant_name("element_name", action.element_name) && !action.relative_to.empty()) {
       reader_.throw_error("element_name", "this key excludes relative_to");
     }
+    if (read_plant_name("end_fault_breaker_name", action.end_fault_breaker_name) &&
+        (action.stuck_breaker || !action.stuck_breaker_name.empty() || action.reclose_after)) {
+      reader_.throw_error("end_fault_breaker_name", "this key excludes a stuck breaker and reclose_after_ms");
+    }
     if (reader_.read_optional("relation", action.relation)) {
       require_key(!action.relative_to.empty(), "relation", "relative_to");
     }

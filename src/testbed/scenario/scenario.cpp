@@ -7,6 +7,7 @@
 #include "planning/planner/dead_station_zones.hpp"
 #include "planning/planner/zone_settings.hpp"
 #include "testbed/power/element_index.hpp"
+#include "testbed/power/end_fault_site.hpp"
 
 namespace wabp {
 namespace {
@@ -51,28 +52,27 @@ void check_plant_names(const Plan& plan, const ScenarioEvent& event, const Fault
     throw InputError(fmt::format(R"({}: stuck_breaker_name = "{}": expected the name of a breaker, such as "{}")",
                                  event.location, fault.stuck_breaker_name, plan.terminals.front().config.name));
   }
+  if (!fault.end_fault_breaker_name.empty() && !find_end_fault_site(plan, fault)) {
+    throw InputError(fmt::format(
+        R"({}: end_fault_breaker_name = "{}": expected a breaker that joins element_name = "{}" to a bus or branch)",
+        event.location, fault.end_fault_breaker_name, fault.element_name));
+  }
 }
 
 void check_instrument_name(const Plan& plan, const ScenarioEvent& event, const InstrumentFailureAction& failure) {
-  if (failure.kind != InstrumentFailureKind::wrong_position) {
+  if (!is_position_failure(failure.kind)) {
     check_terminal_name(plan, event, failure.target);
-  } else if (!find_disconnector(plan.grid, failure.target)) {
-    throw InputError(fmt::format(R"({}: target = "{}": wrong_position expects the name of a disconnector)",
-                                 event.location, failure.target));
+  } else if (!find_disconnector(plan.grid, failure.target) && !find_breaker(plan, failure.target) &&
+             !is_substation_name(plan, failure.target)) {
+    throw InputError(fmt::format(R"({}: target = "{}": {} expects the name of a switch or a substation)",
+                                 event.location, failure.target, get_name(failure.kind)));
   }
 }
 
 void check_switch_name(const Plan& plan, const ScenarioEvent& event, const SwitchAction& action) {
-  if (find_disconnector(plan.grid, action.name)) {
-    return;
-  }
-  if (!find_breaker(plan, action.name)) {
+  if (!find_disconnector(plan.grid, action.name) && !find_breaker(plan, action.name)) {
     throw InputError(
         fmt::format(R"({}: name = "{}": no breaker or disconnector has this name)", event.location, action.name));
-  }
-  if (action.position_delay > 0ms) {
-    throw InputError(fmt::format(R"({}: name = "{}": position_delay_ms expects a disconnector, not a breaker)",
-                                 event.location, action.name));
   }
 }
 

@@ -10,9 +10,9 @@
 
 namespace wabp {
 
-inline constexpr std::uint8_t kFeedVersion = 4;
+inline constexpr std::uint8_t kFeedVersion = 5;
 /// Holds a FeedBatch with one update of kMaxChannelCount channels.
-inline constexpr std::size_t kMaxFeedDatagramSize = 13'100;
+inline constexpr std::size_t kMaxFeedDatagramSize = 13'600;
 /// A batch with this payload fits one Ethernet frame.
 inline constexpr std::size_t kMaxFeedPayloadSize = 1400;
 

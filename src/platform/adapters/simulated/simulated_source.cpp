@@ -186,6 +186,8 @@ void SimulatedSource::fill_measurement(bool is_valid) {
     if (!taps_.empty()) {
       const ChannelState& state = instrument.get_state(taps_.front());
       terminal.open_disconnectors = state.open_disconnectors;
+      terminal.unknown_disconnectors = state.unknown_disconnectors;
+      terminal.has_position = state.has_position;
       const auto valid = static_cast<std::uint8_t>(kSimulatedTripInputMask & ~state.invalid_trip_inputs);
       terminal.trip_inputs = {kSimulatedTripInputMask, valid,
                               static_cast<std::uint8_t>(valid & state.asserted_trip_inputs)};

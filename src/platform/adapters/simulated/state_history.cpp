@@ -22,6 +22,7 @@ bool is_step(const ChannelState& before, const ChannelState& after, double thres
     }
   }
   return before.is_breaker_closed != after.is_breaker_closed || before.open_disconnectors != after.open_disconnectors ||
+         before.has_position != after.has_position || before.unknown_disconnectors != after.unknown_disconnectors ||
          before.ct_condition != after.ct_condition;
 }
 

@@ -49,6 +49,8 @@ struct ChannelState {
   std::optional<CtCondition> ct_condition;
   /// See TerminalMeasurement.
   std::uint8_t open_disconnectors = 0;
+  std::uint8_t unknown_disconnectors = 0;
+  bool has_position = true;
   /// One bit for each trip input.
   std::uint8_t asserted_trip_inputs = 0;
   std::uint8_t invalid_trip_inputs = 0;
