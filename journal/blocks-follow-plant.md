@@ -28,6 +28,12 @@ its id when one busbar leaves it. Only the planner looked for blocks, so it coul
 
 `spec/succession.pml` checks the split with crashes of the command (149,129 states), and finds a violation without each of its seven rules.
 
+## Measured
+
+- The revision oracle on real processes (12 sequences from seed 4100: 96 revisions, 96 blocks, 154 unblocks, 5 rollouts) lost no block and could lift each. Two revisions were refused for a blocked zone that was gone.
+- Converting a generated plan of 1,400 substations to mixed layouts takes 13 s instead of 8 s with 0.7.0 (one run each on a busy host, with other changes to the planner), and 4 zones need a rollout where none did.
+  A first version paired each failure zone with both directions of a new middle breaker, which also sent those beside tie lines through a rollout. A direction now takes the opposite one only if it has no other counterpart.
+
 ## What remains
 
 Files that are restored by hand know nothing of later ids, so a block of an added zone or a renewed breaker does not bind them. The command exits with 1 while any master that answers runs the earlier files.

@@ -81,6 +81,16 @@ TEST_F(Lineage, LineWhoseEndIsConvertedKeepsItsBlocks) {
   EXPECT_THAT(list_bound_names(far_end), UnorderedElementsAre("EAS-FEN at EAS230"));
 }
 
+TEST_F(Lineage, EachDirectionOfANewMiddleBreakerContinuesTheFailureZoneOfItsLine) {
+  const OperatorOrder failure = make_block(OrderScope::zone, "breaker of EAS-FEN at FEN230");
+  append_row("buses.csv", "FEN_N1,Fenwick,230,0,0\nFEN_N2,Fenwick,230,0,0\nFEN230B,Fenwick,230,10,0");
+  append_row("breakers.csv", "Q1,FEN230,FEN_N1,breaker,,\nQ2,FEN_N1,FEN_N2,breaker,,\nQ3,FEN_N2,FEN230B,breaker,,");
+  replace_text("lines.csv", "EAS230,FEN230", "EAS230,FEN_N1");
+  replace_text("lines.csv", "DAL230B,FEN230", "DAL230B,FEN_N2");
+  plan_grid();
+  EXPECT_THAT(list_bound_names(failure), UnorderedElementsAre("breaker of Q1", testing::StartsWith("breaker of Q2")));
+}
+
 TEST_F(Lineage, NewSectionInheritsOnlyTheEarlierBlocksOfItsBus) {
   const OperatorOrder bus = make_block(OrderScope::zone, "ASH400");
   append_row("buses.csv", "ASH400C,Ashford,400,10,0");

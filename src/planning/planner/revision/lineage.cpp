@@ -125,14 +125,7 @@ class SuccessorSearch {
     match_branches();
     match_breakers();
     match_buses();
-    for (const auto& [id, breaker] : previous.breakers) {
-      if (revised.breakers.contains(id)) {
-        match_failure_zones(breaker, revised.breakers.at(id));
-      }
-    }
-    for (const auto& [old_id, id] : breaker_pairs) {
-      match_failure_zones(previous.breakers.at(old_id), revised.breakers.at(id));
-    }
+    match_failure_zones();
   }
 
   SuccessorPairs<ZoneId> zone_pairs;
@@ -191,22 +184,35 @@ class SuccessorSearch {
     }
   }
 
-  /// Each direction continues the same one. One without a counterpart is paired with both, since an order covers both.
-  void match_failure_zones(const BreakerPlant& old_breaker, const BreakerPlant& breaker) {
-    const auto is_same_direction = [&](const auto& old_side, const auto& side) {
-      return old_side.first == side.first || is_continued(zone_pairs, old_side.second, side.second);
-    };
-    for (const auto& old_side : old_breaker.front_zones) {
-      for (const auto& side : breaker.front_zones) {
-        const auto has_old_direction = [&](const auto& other) { return is_same_direction(old_side, other); };
-        const auto has_new_direction = [&](const auto& other) { return is_same_direction(other, side); };
-        if (old_side.first != side.first &&
-            (is_same_direction(old_side, side) || std::ranges::none_of(breaker.front_zones, has_old_direction) ||
-             std::ranges::none_of(old_breaker.front_zones, has_new_direction))) {
-          zone_pairs.emplace(old_side.first, side.first);
+  /// Each direction continues the same one. One without any counterpart is paired with both, since an order covers
+  /// both.
+  void match_failure_zones() {
+    SuccessorPairs<TerminalId> breakers = breaker_pairs;
+    for (const auto& [id, breaker] : previous_.breakers) {
+      if (revised_.breakers.contains(id)) {
+        breakers.emplace(id, id);
+      }
+    }
+    std::set<ZoneId> matched_old_zones;
+    std::set<ZoneId> matched_zones;
+    SuccessorPairs<ZoneId> opposite_pairs;
+    for (const auto& [old_id, id] : breakers) {
+      for (const auto& [old_zone, old_front_zone] : previous_.breakers.at(old_id).front_zones) {
+        for (const auto& [zone, front_zone] : revised_.breakers.at(id).front_zones) {
+          if (old_zone == zone || is_continued(zone_pairs, old_front_zone, front_zone)) {
+            matched_old_zones.insert(old_zone);
+            matched_zones.insert(zone);
+            zone_pairs.emplace(old_zone, zone);
+          } else {
+            opposite_pairs.emplace(old_zone, zone);
+          }
         }
       }
     }
+    std::ranges::copy_if(opposite_pairs, std::inserter(zone_pairs, zone_pairs.end()), [&](const auto& pair) {
+      return !matched_old_zones.contains(pair.first) || !matched_zones.contains(pair.second);
+    });
+    std::erase_if(zone_pairs, [](const auto& pair) { return pair.first == pair.second; });
   }
 
   const PlantIndex& previous_;
