@@ -135,6 +135,9 @@ struct TripTestEntry {
 /// Audit trail: an order that `master` rejected.
 struct RejectedOrderEntry {
   static constexpr std::uint8_t kTypeCode = 9;
+  /// As `omitted_count`: `master` keeps this rejection, and those with its result that follow, in memory. Its next
+  /// entry with that result repeats or counts them. Without that entry, their time is a gap of the audit.
+  static constexpr std::uint64_t kDeferralMarker = UINT64_MAX;
   NodeId master{};
   Timestamp time;
   /// The client's IPv4 address in host byte order.
@@ -145,6 +148,7 @@ struct RejectedOrderEntry {
   /// The rejections with this result since the previous entry that have no entry of their own.
   std::uint64_t omitted_count = 0;
 
+  bool is_deferral_marker() const { return omitted_count == kDeferralMarker; }
   bool operator==(const RejectedOrderEntry&) const = default;
 };
 
@@ -220,6 +224,6 @@ struct CatalogUseEntry {
 
 using LogEntry = std::variant<DecisionEntry, OutcomeEntry, RefusalEntry, CommandEntry, EpochEntry, OrderEntry,
                               TripTestEntry, TraceEntry, RejectedOrderEntry, CoverageEntry, CatalogEntry,
-                              CatalogUseEntry, RecordingEntry, SwitchingEntry>;
+                              CatalogUseEntry, RecordingEntry, SwitchingEntry, BreakerEventEntry>;
 
 }  // namespace wabp

@@ -71,6 +71,26 @@ struct SwitchingEntry {
   bool operator==(const SwitchingEntry&) const = default;
 };
 
+enum class BreakerEvent : std::uint8_t {
+  /// The command that was judged at this time sent a trip signal. It is logged unless the verdict is
+  /// Verdict::executed, which says so of every breaker.
+  trip_signal,
+  /// The position input chatters. Its changes in up to kChatterInterval from this time have no SwitchingEntry.
+  position_chatter,
+};
+BOOST_DESCRIBE_ENUM(BreakerEvent, trip_signal, position_chatter)
+
+struct BreakerEventEntry {
+  static constexpr std::uint8_t kTypeCode = 22;
+  static constexpr bool kIsLocal = true;
+  TerminalId terminal{};
+  Timestamp time;
+  BreakerEvent event = BreakerEvent::trip_signal;
+
+  bool operator==(const BreakerEventEntry&) const = default;
+};
+
+inline constexpr Duration kChatterInterval = 10s;
 inline constexpr std::chrono::milliseconds kRecordingInterval{4};
 /// Two cycles at 50 Hz before an inception that took 60 ms to detect.
 inline constexpr std::chrono::milliseconds kRecordingLeadTime{100};
@@ -78,7 +98,7 @@ inline constexpr std::chrono::milliseconds kRecordingLeadTime{100};
 inline constexpr std::chrono::milliseconds kRecordingLagTime{540};
 /// No entry lasts longer.
 inline constexpr std::chrono::milliseconds kMaxRecordingLength{800};
-/// The longest time for which a substation keeps an entry back while its area streams.
+/// The longest time for which a substation keeps a recording back while its area streams.
 inline constexpr Duration kMaxRecordingHoldTime = 3s;
 
 /// A breaker failure's window starts when its timer expires, so its recording reaches back to the fault before it.

@@ -25,8 +25,7 @@ class ByteQueue {
   }
 
   /// Producer.
-  bool is_drained() const { return bytes_.write_available() == capacity_; }
-  bool is_half_full() const { return bytes_.write_available() < capacity_ / 2; }
+  std::size_t get_used_size() const { return capacity_ - bytes_.write_available(); }
 
   /// Consumer.
   bool is_empty() const { return bytes_.read_available() == 0; }

@@ -32,7 +32,7 @@ class MessageQueue : public ByteQueue {
 struct LogChannel {
   explicit LogChannel(const LogRole& role)
       : highest_epochs(role.areas),
-        appended_entries(role.entry_queue_capacity),
+        appended_entries(role.entry_queue.backlog_capacity, role.entry_queue.overflow_capacity),
         inbound_messages(role.message_queue_capacity),
         outbound_messages(role.message_queue_capacity) {}
 

@@ -14,6 +14,23 @@ constexpr std::size_t kMebibyte = 1024 * kKibibyte;
 constexpr TransferLimits kMasterLimits{.batch_size = 4 * kMebibyte, .max_retry_interval = 100ms};
 constexpr TransferLimits kSubstationLimits{.batch_size = 16 * kKibibyte, .max_retry_interval = 400ms};
 
+/// A trip's entries without its evidence, recordings and traces, and one record of that evidence.
+constexpr std::size_t kTripSize = kKibibyte;
+constexpr std::size_t kEvidenceRecordSize = 128;
+/// A substation's recording of one terminal, or a master's traces of two, with the line trip that they belong to.
+constexpr std::size_t kRecordingSize = 5 * kKibibyte / 2;
+
+/// Makes room for `trip_count` trips of the largest of `zones`, besides as many recordings.
+EntryQueueLimits make_queue_limits(const std::vector<ZoneConfig>& zones, std::size_t trip_count,
+                                   std::size_t backlog_capacity) {
+  std::size_t terminal_count = 0;
+  for (const ZoneConfig& zone : zones) {
+    terminal_count = std::max({terminal_count, zone.terminals.size(), zone.breakers.size()});
+  }
+  const std::size_t capacity = trip_count * (kTripSize + terminal_count * kEvidenceRecordSize + kRecordingSize);
+  return {backlog_capacity, capacity - backlog_capacity, trip_count * kRecordingSize};
+}
+
 /// Selects the refusals, coverage, epochs, orders, rejections, recordings and commands, except duplicates, that concern
 /// `area`. The area of a removed zone is unknown, so its refusals go to every area: no copy may hold the coverage
 /// without them.
@@ -37,6 +54,9 @@ std::function<bool(const LogEntry&)> make_breaker_log_filter(const SubstationCon
     }
     if (const auto* switching = std::get_if<SwitchingEntry>(&entry)) {
       return terminals.contains(switching->terminal);
+    }
+    if (const auto* breaker_event = std::get_if<BreakerEventEntry>(&entry)) {
+      return terminals.contains(breaker_event->terminal);
     }
     if (const auto* command = std::get_if<CommandEntry>(&entry)) {
       return command->area == area && command->verdict != Verdict::duplicate;
@@ -82,7 +102,7 @@ LogRole make_log_role(const MasterConfig& config, LogCatalog catalog) {
                .areas = {config.area.id},
                .sources = {{peer, kMasterLimits}},
                .subscribers = {{peer, kMasterLimits, is_replicated}},
-               .entry_queue_capacity = 8 * kMebibyte,
+               .entry_queue = make_queue_limits(config.zones, kMasterQueueTripCount, 8 * kMebibyte),
                .message_queue_capacity = 2 * kMebibyte,
                .catalog = std::move(catalog)};
   role.master = config.id;
@@ -100,8 +120,9 @@ LogRole make_log_role(const MasterConfig& config, LogCatalog catalog) {
 }
 
 LogRole make_log_role(const SubstationConfig& config, LogCatalog catalog) {
-  LogRole role{
-      .entry_queue_capacity = 512 * kKibibyte, .message_queue_capacity = 32 * kKibibyte, .catalog = std::move(catalog)};
+  LogRole role{.entry_queue = make_queue_limits(config.zones, kSubstationQueueTripCount, 512 * kKibibyte),
+               .message_queue_capacity = 32 * kKibibyte,
+               .catalog = std::move(catalog)};
   for (const AreaConfig& area : config.areas) {
     role.areas.push_back(area.id);
     for (const NodeId master : area.masters) {

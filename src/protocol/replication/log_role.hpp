@@ -34,6 +34,18 @@ struct LogSubscriber {
   std::function<bool(const LogEntry&)> is_selected_if_earlier;
 };
 
+/// The trips whose entries a node holds in memory while its disk is stalled or full.
+inline constexpr std::size_t kMasterQueueTripCount = 15'000;
+inline constexpr std::size_t kSubstationQueueTripCount = 2'000;
+
+/// In bytes; see EntryQueue.
+struct EntryQueueLimits {
+  std::size_t backlog_capacity = 0;
+  std::size_t overflow_capacity = 0;
+  /// A backlog of this size admits no further recording or trace.
+  std::size_t max_recording_backlog = 0;
+};
+
 /// Whose logs a node merges, and who merges its log.
 struct LogRole {
   /// The log's own node. Set in a master only.
@@ -48,8 +60,7 @@ struct LogRole {
   std::vector<NodeId> witnesses;
   /// In a master, the substations that each zone's decisions command.
   std::map<ZoneId, SubstationSet> zone_targets;
-  /// Bytes of entries that can wait for a stalled or full disk.
-  std::size_t entry_queue_capacity = 0;
+  EntryQueueLimits entry_queue;
   std::size_t message_queue_capacity = 0;
   double replication_mbit_s = kDefaultReplicationMbitS;
   LogCatalog catalog;

@@ -12,22 +12,31 @@ namespace {
 constexpr int kMaxBurstSize = 8;
 constexpr Duration kStallTimeout = 500ms;
 constexpr Duration kMaxTimeStep = 100ms;
+constexpr std::size_t kMaxDuplicateBacklog = std::size_t{128} * 1024;
 
 }  // namespace
 
 QueuedLogService::QueuedLogService(const LogRole& role)
     : channel_(role),
       is_master_(role.peer_master.has_value()),
+      max_recording_backlog_(role.entry_queue.max_recording_backlog),
       event_feed_(role.event_feed),
       catalog_hash_(role.catalog.parts.empty() ? std::nullopt : std::optional(role.catalog.parts[0].hash)),
       send_interval_(std::chrono::round<Duration>(8.0us * kMaxDatagramSize / role.replication_mbit_s)) {}
+
+std::size_t QueuedLogService::get_max_backlog(const LogEntry& entry) const {
+  if (const auto* command = std::get_if<CommandEntry>(&entry); command != nullptr) {
+    return command->verdict == Verdict::duplicate ? kMaxDuplicateBacklog : SIZE_MAX;
+  }
+  const bool is_recording = std::holds_alternative<RecordingEntry>(entry) || std::holds_alternative<TraceEntry>(entry);
+  return is_recording ? max_recording_backlog_ : SIZE_MAX;
+}
 
 void QueuedLogService::append_entry(const LogEntry& entry) {
   if (event_feed_ != nullptr) {
     event_feed_->add_own_entry(entry);
   }
-  // Local entries are diagnostic data, so half of the queue is reserved for the others.
-  if (!is_replicated(entry) && channel_.appended_entries.is_half_full()) {
+  if (channel_.appended_entries.get_backlog_size() >= get_max_backlog(entry)) {
     return;
   }
   if (!channel_.appended_entries.push_encoded(entry)) {

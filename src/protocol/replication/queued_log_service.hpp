@@ -28,10 +28,14 @@ class QueuedLogService : public virtual LogService {
   virtual void schedule_worker(bool has_input) = 0;
 
  private:
+  /// Returns the backlog, in bytes, from which `entry` is omitted to keep room for decisions, executions and refusals.
+  /// No answer depends on a duplicate, and an event report names the recordings that it lacks.
+  std::size_t get_max_backlog(const LogEntry& entry) const;
   void send_messages(Timestamp now, MessageSender& sender);
 
   LogChannel channel_;
   bool is_master_;
+  std::size_t max_recording_backlog_;
   EventFeed* event_feed_;
   /// Set until the catalog's use is recorded.
   std::optional<CatalogHash> catalog_hash_;

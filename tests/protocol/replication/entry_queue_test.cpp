@@ -6,16 +6,16 @@
 namespace wabp {
 namespace {
 
-TEST(EntryQueueTest, KeepsTheOrderAcrossItsTwoRings) {
+TEST(EntryQueueTest, KeepsTheOrderAcrossItsRings) {
   constexpr std::uint64_t kEntryCount = 200'000;
-  EntryQueue queue(kMaxEntrySize);
+  EntryQueue queue(kMaxEntrySize, kMaxEntrySize);
   std::uint64_t pushed_count = 0;
   const auto push_entry = [&] {
     return queue.push_encoded(EpochEntry{.epoch = Epoch{pushed_count}}) && ++pushed_count > 0;
   };
   while (push_entry()) {
   }
-  EXPECT_TRUE(queue.is_half_full());
+  EXPECT_GT(queue.get_backlog_size(), kMaxEntrySize);
   const std::jthread producer([&](const std::stop_token& stop_token) {
     while (!stop_token.stop_requested()) {
       push_entry();

@@ -69,14 +69,15 @@ TEST_F(Replication, DiskThatIsFullFromTheStartLosesNothing) {
 }
 
 TEST_F(Replication, QueueOverflowIsCountedAndKeepsTheOldestEntries) {
-  constexpr int kEntryCount = 8000;
-  for (int number = 0; number < kEntryCount; ++number) {
-    get_service(kSubstation).append_entry(make_command_entry(number));
+  constexpr std::uint64_t kDroppedCount = 1000;
+  int entry_count = 0;
+  while (get_status(kSubstation).dropped_count < kDroppedCount) {
+    get_service(kSubstation).append_entry(make_command_entry(entry_count++));
   }
-  run_for(5s);
+  // 1,600 entries a second.
+  run_for(entry_count * 625us);
   const LogStatus status = get_status(kSubstation);
-  EXPECT_GT(status.dropped_count, 0);
-  EXPECT_EQ(status.synced_count + status.dropped_count, kEntryCount);
+  EXPECT_EQ(status.synced_count + kDroppedCount, entry_count);
   EXPECT_TRUE(get_entries(kSubstation).contains(encode_entry(make_command_entry(0))));
   expect_converged(status.synced_count);
 }
