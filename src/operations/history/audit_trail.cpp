@@ -6,6 +6,7 @@
 #include "operations/history/entry_range.hpp"
 #include "operations/history/text_formats.hpp"
 #include "protocol/orders/order_table.hpp"
+#include "protocol/orders/rejection_limiter.hpp"
 #include "protocol/orders/target_location.hpp"
 
 namespace wabp {
@@ -62,6 +63,12 @@ OrderedJson describe_rejection(const AreaCatalog& catalog, const RejectedOrderEn
                       {"result", get_name(entry.result)},
                       {"omitted", entry.omitted_count}});
   return description;
+}
+
+/// `entry` is the next one after `marker`. The first entry of a later process neither repeats nor counts a rejection.
+bool ends_deferral(const RejectedOrderEntry& entry, const RejectedOrderEntry& marker) {
+  return entry.master == marker.master && entry.result == marker.result && !entry.is_deferral_marker() &&
+         (entry.omitted_count > 0 || (entry.time == marker.time && entry.signed_order == marker.signed_order));
 }
 
 }  // namespace
@@ -130,24 +137,53 @@ std::vector<OperatorOrder> read_logged_orders(MergedHistory& history) {
   return orders;
 }
 
-OrderedJson read_rejected_orders(MergedHistory& history) {
-  std::multimap<Timestamp, OrderedJson, std::greater<>> rejections;
-  std::set<ByteVector> listed_entries;
+RejectedOrders read_rejected_orders(MergedHistory& history) {
+  // The entries of one master and result in time order, with each marker before the entry that repeats it.
+  using SortKey = std::tuple<NodeId, OrderResult, Timestamp, bool, ByteVector>;
+  std::map<SortKey, std::pair<RejectedOrderEntry, AreaId>> entries;
   for (const HistorySource& source : history.get_readable_sources()) {
     for (const auto& entry : read_entries<RejectedOrderEntry>(source, Tick{}, kLastRejectedOrderTick)) {
-      if (!listed_entries.insert(encode_entry(entry)).second) {
-        continue;
-      }
-      const AreaCatalog& catalog =
-          find_order_catalog(history, source.catalog->get_area().id, entry.signed_order.order, entry.time);
-      rejections.emplace(entry.time, describe_rejection(catalog, entry));
+      entries.try_emplace({entry.master, entry.result, entry.time, !entry.is_deferral_marker(), encode_entry(entry)},
+                          entry, source.catalog->get_area().id);
     }
   }
-  OrderedJson descriptions = OrderedJson::array();
-  for (auto& [time, description] : rejections) {
-    descriptions.push_back(std::move(description));
+  RejectedOrders rejections;
+  std::multimap<Timestamp, OrderedJson, std::greater<>> descriptions;
+  for (auto position = entries.begin(); position != entries.end(); ++position) {
+    auto [entry, area] = position->second;
+    const AreaCatalog& catalog = find_order_catalog(history, area, entry.signed_order.order, entry.time);
+    if (entry.is_deferral_marker()) {
+      if (const auto next = std::next(position); next != entries.end() && ends_deferral(next->second.first, entry)) {
+        continue;
+      }
+      entry.omitted_count = 0;
+      const Tick from = to_tick(entry.time);
+      rejections.gaps.push_back({&catalog, {{from, to_tick(from + RejectionLimiter::kSustainedInterval) + 1ms}}});
+    }
+    descriptions.emplace(entry.time, describe_rejection(catalog, entry));
   }
-  return descriptions;
+  for (auto& [time, description] : descriptions) {
+    rejections.descriptions.push_back(std::move(description));
+  }
+  return rejections;
+}
+
+OrderedJson describe_audit_completeness(const MergedHistory& history, const RejectedOrders& rejections) {
+  OrderedJson description = describe_completeness(history);
+  const std::optional<TickInterval> checked = history.find_checked_range();
+  OrderedJson& gaps = description["gaps"];
+  for (const auto& [catalog, gap] : rejections.gaps) {
+    if (checked && gap.ticks.from < checked->until) {
+      gaps.push_back({{"area", to_underlying(catalog->get_area().id)},
+                      {"from", format_time(gap.ticks.from)},
+                      {"until", format_time(std::min(gap.ticks.until, checked->until))},
+                      {"substations", OrderedJson::array()}});
+    }
+  }
+  std::stable_sort(gaps.begin(), gaps.end(),
+                   [](const OrderedJson& first, const OrderedJson& second) { return first["from"] > second["from"]; });
+  description["complete"] = description["complete"] == true && gaps.empty();
+  return description;
 }
 
 }  // namespace wabp

@@ -17,7 +17,17 @@ OrderedJson read_audit_trail(MergedHistory& history);
 /// Returns the orders of each readable log of `history`.
 std::vector<OperatorOrder> read_logged_orders(MergedHistory& history);
 
-/// Returns each master's rejections in the readable logs of `history`, newest first.
-OrderedJson read_rejected_orders(MergedHistory& history);
+struct RejectedOrders {
+  /// Newest first.
+  OrderedJson descriptions = OrderedJson::array();
+  /// The times whose rejections a master has deferred, and has neither logged nor counted since.
+  std::vector<AreaGap> gaps;
+};
+
+/// Returns each master's rejections in the readable logs of `history`.
+RejectedOrders read_rejected_orders(MergedHistory& history);
+
+/// Returns describe_completeness() with the gaps of `rejections`.
+OrderedJson describe_audit_completeness(const MergedHistory& history, const RejectedOrders& rejections);
 
 }  // namespace wabp

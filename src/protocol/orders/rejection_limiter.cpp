@@ -4,11 +4,22 @@
 
 namespace wabp {
 
+void RejectionLimiter::log_entry(const RejectedOrderEntry& entry) {
+  log_.append_entry(entry);
+  if (copy_entry_) {
+    copy_entry_(entry);
+  }
+}
+
 bool RejectionLimiter::add_rejection(RejectedOrderEntry entry) {
   TokenBucket& bucket = buckets_[to_underlying(entry.result)];
   // The upper bound applies after a backward clock step.
   bucket.next_token_at = std::clamp(bucket.next_token_at, entry.time - (kBurstSize - 1) * kSustainedInterval,
                                     entry.time + kSustainedInterval);
+  if (!bucket.deferred_entry && bucket.next_token_at > entry.time) {
+    entry.omitted_count = RejectedOrderEntry::kDeferralMarker;
+    log_entry(entry);
+  }
   entry.omitted_count = bucket.deferred_entry ? bucket.deferred_entry->omitted_count + 1 : 0;
   bucket.deferred_entry = entry;
   log_deferred_rejections(entry.time);
@@ -18,10 +29,7 @@ bool RejectionLimiter::add_rejection(RejectedOrderEntry entry) {
 void RejectionLimiter::log_deferred_rejections(Timestamp now) {
   for (TokenBucket& bucket : buckets_) {
     if (bucket.deferred_entry && bucket.next_token_at <= now) {
-      log_.append_entry(*bucket.deferred_entry);
-      if (copy_entry_) {
-        copy_entry_(*bucket.deferred_entry);
-      }
+      log_entry(*bucket.deferred_entry);
       bucket.deferred_entry.reset();
       bucket.next_token_at += kSustainedInterval;
     }

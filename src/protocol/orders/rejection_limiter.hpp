@@ -10,6 +10,7 @@ namespace wabp {
 
 /// Logs rejected orders at a bounded rate. Each OrderResult has its own limit, so a flood of unsigned orders cannot
 /// displace an operator's. Beyond the limit, only the latest rejection is logged, with the number of the others.
+/// A RejectedOrderEntry::kDeferralMarker precedes each such deferral, which lasts at most kSustainedInterval.
 class RejectionLimiter {
  public:
   static constexpr int kBurstSize = 20;
@@ -32,6 +33,8 @@ class RejectionLimiter {
     Timestamp next_token_at;
     std::optional<RejectedOrderEntry> deferred_entry;
   };
+
+  void log_entry(const RejectedOrderEntry& entry);
 
   LogService& log_;
   CopyFunction copy_entry_;

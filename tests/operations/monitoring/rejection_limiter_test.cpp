@@ -24,6 +24,8 @@ class RejectionLimiterTest : public testing::Test {
 };
 
 TEST_F(RejectionLimiterTest, BoundsAFloodAndCountsEveryRejection) {
+  const auto is_marker = [](const LogEntry& entry) { return std::get<RejectedOrderEntry>(entry).is_deferral_marker(); };
+  EXPECT_EQ(std::erase_if(log.entries, is_marker), 2);
   EXPECT_EQ(log.entries.size(), RejectionLimiter::kBurstSize + 1);
   EXPECT_LE(limiter.get_next_deadline(), now + RejectionLimiter::kSustainedInterval);
   limiter.log_deferred_rejections(limiter.get_next_deadline());

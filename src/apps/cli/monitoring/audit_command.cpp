@@ -15,10 +15,11 @@ ExitStatus print_audit_trail(const AuditOptions& options) {
   MergedHistory history(get_history_sources(masters), PageQuery{});
   history.select_orders();
   OrderedJson orders = read_audit_trail(history);
-  const OrderedJson rejections = read_rejected_orders(history);
+  const RejectedOrders rejected_orders = read_rejected_orders(history);
+  const OrderedJson& rejections = rejected_orders.descriptions;
   print_history_warnings(history);
   OrderedJson answer = {{"version", 1}};
-  answer.update(describe_completeness(history));
+  answer.update(describe_audit_completeness(history, rejected_orders));
   if (options.is_json) {
     answer.update({{"orders", orders}, {"rejected_orders", rejections}});
     fmt::print("{}\n", format_json(answer, 2));
