@@ -340,6 +340,7 @@ Verdict CommandExecutor::trip_breakers(const ZoneConfig& zone, const ProvenDecis
         has_failed = true;
         station_.breaker_driver.set_send_deadline(breaker.terminal, last_timely_time);
       } else {
+        station_.recorder.on_trip_signal(breaker.terminal);
         station_.monitor.on_trip(breaker.terminal, content.decision.window, now, find_faulted_phases(zone, evidence),
                                  content.decision.breakers.size() < zone.breakers.size());
       }
@@ -358,10 +359,10 @@ Verdict CommandExecutor::trip_breakers(const ZoneConfig& zone, const ProvenDecis
 }
 
 void CommandExecutor::report_command(const CommandEntry& entry) {
+  station_.recorder.on_command(entry);
   station_.log.append_entry(entry);
   ++verdict_counts_[to_underlying(entry.verdict)];
   send_acknowledgement(entry.master, entry.decision.window, entry.verdict, entry.time);
-  station_.recorder.request_recording(entry.decision.window);
   if (entry.verdict == Verdict::executed) {
     send_acknowledgement(get_peer_master(area_, entry.master), entry.decision.window, entry.verdict, entry.time);
   } else if (entry.verdict == Verdict::config_mismatch) {

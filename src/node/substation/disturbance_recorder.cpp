@@ -10,6 +10,8 @@ namespace {
 
 /// A recording is captured once its first sample is this old, which leaves a tick for each terminal of a bus.
 constexpr auto kMaxSampleAge = kMaxRecordingLength - std::chrono::milliseconds(kMaxZoneTerminals);
+/// A pickup after this time without one is a new disturbance.
+constexpr auto kMinPickupPause = 100ms;
 constexpr std::size_t kHeldBytesPerTerminal = 3072;
 constexpr std::uint16_t kMaxHeldEntrySize = 3000;
 /// Together these keep the transfer under 1 Mbit/s.
@@ -32,8 +34,9 @@ Tick round_to_sample(Tick tick) { return tick - tick.time_since_epoch() % kRecor
 
 }  // namespace
 
-DisturbanceRecorder::DisturbanceRecorder(const SubstationConfig& config, LogService& log)
+DisturbanceRecorder::DisturbanceRecorder(const SubstationConfig& config, const StationMonitor& monitor, LogService& log)
     : config_(config),
+      monitor_(monitor),
       log_(log),
       samples_(kSlotCount * config.terminals.size()),
       held_entries_(kHeldBytesPerTerminal * (config.terminals.size() + 2), kMaxHeldEntrySize) {
@@ -73,28 +76,61 @@ void DisturbanceRecorder::add_tick(const Measurement& measurement, std::span<con
   for (std::size_t index = 0; index < terminals_.size(); ++index) {
     Terminal& terminal = terminals_[index];
     const TerminalMeasurement& reading = measurement.terminals[index];
-    const CoreMeasurement& core = reading.is_valid || !reading.second_core ? reading : *reading.second_core;
+    const CoreMeasurement& core = select_core(measurement, index);
     const BusMeasurement& bus = measurement.get_terminal_bus(index, terminal.bus_index);
     samples_[slot * terminals_.size() + index] = {
         encode_phasors(core.current, core.is_valid && reading.is_metered, is_acb_),
         encode_phasors(bus.voltage, bus.is_valid, is_acb_), records[index].direction, records[index].flags};
-    if (records[index].is_picked_up()) {
-      terminal.last_pickup = last_tick_;
+    const bool is_onset =
+        records[index].is_picked_up() && last_tick_ - std::exchange(terminal.last_pickup, last_tick_) > kMinPickupPause;
+    if (is_onset || last_tick_ - terminal.chatter_interval_start >= kChatterInterval) {
+      restart_chatter_interval(index);
     }
+  }
+}
+
+const CoreMeasurement& DisturbanceRecorder::select_core(const Measurement& measurement,
+                                                        std::size_t terminal_index) const {
+  const TerminalMeasurement& reading = measurement.terminals[terminal_index];
+  if (!reading.second_core) {
+    return reading;
+  }
+  // If the only valid core is the failed one, the recording has a missing value.
+  const std::optional<std::size_t> failed_core = monitor_.find_failed_core(terminal_index);
+  return (failed_core ? *failed_core == 0 : !reading.is_valid) ? *reading.second_core : reading;
+}
+
+void DisturbanceRecorder::log_position(std::size_t terminal_index) {
+  Terminal& terminal = terminals_[terminal_index];
+  terminal.is_logged_closed = terminal.is_closed == true;
+  if (const TerminalConfig& config = config_.terminals[terminal_index]; !config.opposite_of) {
+    log_.append_entry(SwitchingEntry{config.id, terminal.changed_at, terminal.is_logged_closed});
+  }
+}
+
+void DisturbanceRecorder::restart_chatter_interval(std::size_t terminal_index) {
+  Terminal& terminal = terminals_[terminal_index];
+  terminal.chatter_interval_start = last_tick_;
+  terminal.switching_count = 0;
+  if (terminal.is_closed.value_or(terminal.is_logged_closed) != terminal.is_logged_closed) {
+    log_position(terminal_index);
   }
 }
 
 void DisturbanceRecorder::update_position(std::size_t terminal_index, bool is_closed) {
   Terminal& terminal = terminals_[terminal_index];
-  if (last_tick_ - terminal.chatter_interval_start >= kChatterInterval) {
+  terminal.changed_at = last_tick_;
+  if (!std::exchange(terminal.is_closed, is_closed).has_value()) {
+    terminal.is_logged_closed = is_closed;
     terminal.chatter_interval_start = last_tick_;
-    terminal.switching_count = 0;
-  }
-  if (!std::exchange(terminal.is_closed, is_closed).has_value() || ++terminal.switching_count > kMaxSwitchingCount) {
     return;
   }
-  if (const TerminalConfig& config = config_.terminals[terminal_index]; !config.opposite_of) {
-    hold_entry(SwitchingEntry{config.id, last_tick_, is_closed});
+  if (++terminal.switching_count <= kMaxSwitchingCount) {
+    log_position(terminal_index);
+  } else if (terminal.switching_count > kMaxSwitchingCount + 1) {
+    return;
+  } else if (const TerminalConfig& config = config_.terminals[terminal_index]; !config.opposite_of) {
+    log_.append_entry(BreakerEventEntry{config.id, last_tick_, BreakerEvent::position_chatter});
   }
   // No command or request arrives while no master is reachable. A pickup ends long before a lasting fault does.
   if (!is_closed && last_tick_ - terminal.last_pickup <= kMaxSampleAge) {
@@ -115,9 +151,23 @@ void DisturbanceRecorder::request_recording(const Window& window) {
       if (const std::size_t index = find_terminal_index(config_, member.terminal); index < terminals_.size()) {
         request_range(terminals_[index], get_recording_start(window), window.start + kRecordingLagTime);
         has_request_ = true;
+        if (window.start > terminals_[index].last_window_start) {
+          terminals_[index].last_window_start = window.start;
+          restart_chatter_interval(index);
+        }
       }
     }
   }
+}
+
+void DisturbanceRecorder::on_command(const CommandEntry& command) {
+  if (command.verdict != Verdict::executed) {
+    for (const TerminalId breaker : signaled_breakers_) {
+      log_.append_entry(BreakerEventEntry{breaker, command.time, BreakerEvent::trip_signal});
+    }
+  }
+  signaled_breakers_.clear();
+  request_recording(command.decision.window);
 }
 
 void DisturbanceRecorder::request_range(Terminal& terminal, Tick from, Tick until) const {

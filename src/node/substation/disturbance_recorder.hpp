@@ -1,21 +1,21 @@
 #pragma once
 
 #include "common/core/config.hpp"
+#include "protection/measurement/station_monitor.hpp"
 #include "protocol/replication/byte_queue.hpp"
 #include "protocol/replication/log_service.hpp"
 
 namespace wabp {
 
 /// Logs the changes of breaker positions, and a terminal's currents and voltages around each command, refusal and
-/// opening in a disturbance. The masters merge these entries, so they wait in memory while the area streams.
+/// opening in a disturbance. The masters merge these entries, so the recordings wait in memory while the area streams.
 class DisturbanceRecorder {
  public:
-  /// A chattering input gets no more entries in one kChatterInterval.
+  /// A chattering input gets no more entries in one kChatterInterval. Each disturbance starts a new interval.
   static constexpr int kMaxSwitchingCount = 10;
-  static constexpr Duration kChatterInterval = 10s;
 
-  /// Both must outlive the recorder.
-  DisturbanceRecorder(const SubstationConfig& config, LogService& log);
+  /// All must outlive the recorder.
+  DisturbanceRecorder(const SubstationConfig& config, const StationMonitor& monitor, LogService& log);
 
   /// Undoes the source's exchange of phases B and C, so that the recordings name them as the plant does.
   void set_acb_rotation(bool is_acb) { is_acb_ = is_acb; }
@@ -23,6 +23,11 @@ class DisturbanceRecorder {
   void add_tick(const Measurement& measurement, std::span<const TerminalRecord> records);
   /// Records the substation's terminals and breakers of the window's zone.
   void request_recording(const Window& window);
+  /// The command that is being executed has sent a trip signal to `breaker`.
+  void on_trip_signal(TerminalId breaker) { signaled_breakers_.push_back(breaker); }
+  /// Call it before `command` is logged. Requests its recording, and logs its trip signals unless the verdict tells
+  /// them.
+  void on_command(const CommandEntry& command);
   /// Completes at most one recording for each tick since the previous call, and logs the entries that are due.
   void on_timer(Duration monotonic_time, bool is_streaming, bool is_picked_up);
   /// Logs what has been measured of each recording. Call it before an orderly exit.
@@ -40,8 +45,13 @@ class DisturbanceRecorder {
     Tick last_pickup;
     /// The latest valid position.
     std::optional<bool> is_closed;
+    Tick changed_at;
+    /// The position that the entries show.
+    bool is_logged_closed = false;
     Tick chatter_interval_start;
     int switching_count = 0;
+    /// The start of the latest window that has restarted the interval.
+    Tick last_window_start;
   };
 
   static std::size_t get_slot(Tick tick) {
@@ -49,6 +59,10 @@ class DisturbanceRecorder {
   }
 
   void update_position(std::size_t terminal_index, bool is_closed);
+  void log_position(std::size_t terminal_index);
+  /// Logs the present position if the previous interval has suppressed it.
+  void restart_chatter_interval(std::size_t terminal_index);
+  const CoreMeasurement& select_core(const Measurement& measurement, std::size_t terminal_index) const;
   void request_range(Terminal& terminal, Tick from, Tick until) const;
   /// Turns the start of the terminal's requested time into one entry.
   void capture_samples(std::size_t terminal_index);
@@ -56,6 +70,7 @@ class DisturbanceRecorder {
   void release_entries(std::size_t max_size);
 
   const SubstationConfig& config_;
+  const StationMonitor& monitor_;
   LogService& log_;
   std::vector<Terminal> terminals_;
   std::array<Tick, kSlotCount> slot_ticks_{};
@@ -66,6 +81,7 @@ class DisturbanceRecorder {
   int capture_budget_ = 0;
   bool is_acb_ = false;
   bool has_request_ = false;
+  StaticVector<TerminalId, kMaxZoneBreakers> signaled_breakers_;
   ByteQueue held_entries_;
   /// Since when `held_entries_` has not been empty.
   std::optional<Duration> held_since_;

@@ -34,7 +34,7 @@ struct StationServices {
   DeadStationExchange dead_stations;
   CoreReporter core_reporter;
   RecordHistory history;
-  DisturbanceRecorder recorder{config, log};
+  DisturbanceRecorder recorder{config, monitor, log};
   UrgencyDetector urgency_detector{config};
   TripInputMonitor trip_inputs{config};
   LockoutMonitor lockouts{config, breaker_driver};

@@ -64,14 +64,18 @@ void SubstationEventLog::log_command(const CommandEntry& entry) {
     return;
   }
   logged_verdicts_.push_back({window, entry.verdict});
-  std::string breakers;
-  for (const TerminalId breaker : entry.decision.breakers) {
-    if (const std::string name = find_name(config_.substation.terminals, breaker); !name.empty()) {
-      breakers += (breakers.empty() ? "" : ", ") + name;
+  const auto format_breakers = [&](std::span<const TerminalId> breakers) {
+    std::string names;
+    for (const TerminalId breaker : breakers) {
+      if (const std::string name = find_name(config_.substation.terminals, breaker); !name.empty()) {
+        names += (names.empty() ? "" : ", ") + name;
+      }
     }
-  }
-  spdlog::warn("command {} zone={} breakers={} master={} time={} id={}", get_name(entry.verdict),
-               quote_text(get_zone_name(window.zone)), quote_text(breakers),
+    return quote_text(names);
+  };
+  spdlog::warn("command {} zone={} breakers={}{} master={} time={} id={}", get_name(entry.verdict),
+               quote_text(get_zone_name(window.zone)), format_breakers(as_span(entry.decision.breakers)),
+               signaled_breakers_.empty() ? "" : " tripped=" + format_breakers(signaled_breakers_),
                quote_text(find_name(config_.runtime.peers, entry.master)), format_time(entry.time),
                format_decision_id(window));
 }
@@ -94,6 +98,9 @@ void SubstationEventLog::log_order(const OperatorOrder& order) const {
 void SubstationEventLog::log_entry(const LogEntry& entry) {
   if (const auto* command = std::get_if<CommandEntry>(&entry)) {
     log_command(*command);
+    signaled_breakers_.clear();
+  } else if (const auto* trip_signal = std::get_if<BreakerEventEntry>(&entry)) {
+    signaled_breakers_.push_back(trip_signal->terminal);
   } else if (const auto* order = std::get_if<OrderEntry>(&entry)) {
     log_order(order->signed_order.order);
   } else if (const auto* refusal = std::get_if<RefusalEntry>(&entry)) {

@@ -42,6 +42,8 @@ class SubstationEventLog {
   boost::lockfree::spsc_queue<std::pair<AlarmSet, Timestamp>, boost::lockfree::capacity<32>> alarm_changes_;
   /// Each copy of a rejected command has an entry.
   boost::circular_buffer<std::pair<Window, Verdict>> logged_verdicts_{32};
+  /// From the entries that precede the CommandEntry of a partial execution.
+  std::vector<TerminalId> signaled_breakers_;
   std::jthread thread_;
 };
 

@@ -10,7 +10,6 @@ namespace wabp {
 namespace {
 
 constexpr auto kEventLeadTime = 600ms;
-constexpr auto kEventLagTime = 1500ms;
 
 /// `share` is the position between `first`, at 0, and `second`.
 ThreePhase interpolate_phasors(const RecordedPhasors& first, const RecordedPhasors& second, double share,
@@ -66,11 +65,15 @@ AreaEvent read_area_event(const std::vector<HistorySource>& sources, const Fault
   FaultHistory entries;
   for (const HistorySource& source : event.history.get_readable_sources()) {
     entries.add_entries(
-        read_entry_range(source, std::max(range.from - kMaxRecordingLength, Tick{}), range.until - 1ms));
+        read_entry_range(source, std::max(to_tick(range.from - kChatterInterval), Tick{}), range.until - 1ms));
   }
   event.recordings = entries.get_entries<RecordingEntry>();
   event.switchings = entries.get_entries<SwitchingEntry>();
+  event.breaker_events = entries.get_entries<BreakerEventEntry>();
   event.epochs = entries.get_entries<EpochEntry>();
+  std::erase_if(event.recordings,
+                [&](const RecordingEntry& entry) { return entry.time < range.from - kMaxRecordingLength; });
+  std::ranges::sort(event.breaker_events, {}, &BreakerEventEntry::time);
   std::ranges::sort(event.recordings, {}, &RecordingEntry::time);
   std::ranges::sort(event.switchings, {}, &SwitchingEntry::time);
   for (const OperatorOrder& order : read_logged_orders(event.history)) {

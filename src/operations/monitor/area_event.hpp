@@ -4,6 +4,9 @@
 
 namespace wabp {
 
+/// The sequence of events ends this long after the fault.
+inline constexpr auto kEventLagTime = 1500ms;
+
 /// What an area's masters have logged around one fault: the content of an event report.
 struct AreaEvent {
   FaultHistory fault;
@@ -11,9 +14,10 @@ struct AreaEvent {
   TickInterval range;
   /// The area's rows in `range`, with `fault`.
   std::vector<FaultHistory> faults;
-  /// These two are in time order, and begin before `range`.
+  /// These three are in time order, and begin before `range`.
   std::vector<RecordingEntry> recordings;
   std::vector<SwitchingEntry> switchings;
+  std::vector<BreakerEventEntry> breaker_events;
   std::vector<EpochEntry> epochs;
   std::vector<OperatorOrder> orders;
   /// Owns the catalogs' history, and has the errors of the reading.

@@ -5,6 +5,7 @@
 #include "operations/history/audit_trail.hpp"
 #include "operations/history/frame_traces.hpp"
 #include "operations/history/text_formats.hpp"
+#include "operations/monitor/breaker_commands.hpp"
 #include "operations/monitor/text_output.hpp"
 
 namespace wabp {
@@ -32,18 +33,18 @@ EventRow make_terminal_row(const AreaCatalog& catalog, TerminalId terminal, Time
           catalog.get_terminal_name(terminal)};
 }
 
-/// Relates `row` to the latest command for `breaker` that its substation had accepted.
-void add_preceding_command(const AreaEvent& event, TerminalId breaker, EventRow& row) {
-  for (const FaultHistory& fault : event.faults) {
-    for (const CommandEntry& command : fault.get_entries<CommandEntry>()) {
-      const Duration elapsed = row.time - command.time;
-      if (is_accepted(command.verdict) && fault.catalog->find_substation(breaker) == command.substation &&
-          std::ranges::count(as_span(command.decision.breakers), breaker) > 0 && elapsed >= 0s &&
-          elapsed < row.since_command.value_or(kMaxOpeningTime)) {
-        row.fault = &fault;
-        row.since_command = elapsed;
-        row.detail = fmt::format("command {}", get_name(command.verdict));
-      }
+/// Relates `row` to the latest command for `breaker`.
+void add_preceding_command(const BreakerCommands& commands, TerminalId breaker, EventRow& row) {
+  const auto found = commands.find(breaker);
+  if (found == commands.end()) {
+    return;
+  }
+  for (const BreakerCommand& command : found->second) {
+    if (const Duration elapsed = row.time - command.time;
+        elapsed >= 0s && elapsed < row.since_command.value_or(kMaxOpeningTime)) {
+      row.fault = command.fault;
+      row.since_command = elapsed;
+      row.detail = fmt::format("command {}", get_name(command.verdict));
     }
   }
 }
@@ -63,7 +64,8 @@ void add_pickups(const FaultHistory& fault, EventRows& rows) {
 }
 
 /// A breaker without a position input has no other record of its opening.
-void add_interruptions(const AreaEvent& event, const FaultHistory& fault, EventRows& rows) {
+void add_interruptions(const AreaEvent& event, const BreakerCommands& commands, const FaultHistory& fault,
+                       EventRows& rows) {
   constexpr double kResidualShare = 0.01;
   constexpr double kMinPeakCurrentA = 50;
   for (const TerminalId terminal : list_zone_terminals(fault)) {
@@ -75,7 +77,7 @@ void add_interruptions(const AreaEvent& event, const FaultHistory& fault, EventR
       peak_a = current_a > peak_a ? current_a : peak_a;
       if (peak_a >= kMinPeakCurrentA && current_a < kResidualShare * peak_a) {
         EventRow& row = rows.emplace_back(make_terminal_row(*fault.catalog, terminal, tick, "current_ended"));
-        add_preceding_command(event, terminal, row);
+        add_preceding_command(commands, terminal, row);
         row.fault = &fault;
         row.detail = fmt::format("peak {:.0f} A", peak_a);
         break;
@@ -84,7 +86,8 @@ void add_interruptions(const AreaEvent& event, const FaultHistory& fault, EventR
   }
 }
 
-void add_fault_rows(const AreaEvent& event, const FaultHistory& fault, EventRows& rows) {
+void add_fault_rows(const AreaEvent& event, const BreakerCommands& commands, const FaultHistory& fault,
+                    EventRows& rows) {
   const OrderedJson summary = summarize_fault(fault);
   const std::string reason = summary["reason"].is_null() ? "" : ": " + summary["reason"].get<std::string>();
   rows.push_back({.time = fault.window.start,
@@ -100,15 +103,16 @@ void add_fault_rows(const AreaEvent& event, const FaultHistory& fault, EventRows
                     .detail = step["detail"],
                     .fault = &fault});
   }
-  add_interruptions(event, fault, rows);
+  add_interruptions(event, commands, fault, rows);
 }
 
 EventRows collect_rows(const AreaEvent& event) {
   const AreaCatalog& catalog = *event.fault.catalog;
+  const BreakerCommands commands = collect_breaker_commands(event);
   EventRows rows;
   for (const FaultHistory& fault : event.faults) {
     if (!fault.has_only_traces()) {
-      add_fault_rows(event, fault, rows);
+      add_fault_rows(event, commands, fault, rows);
     }
   }
   for (const SwitchingEntry& entry : event.switchings) {
@@ -121,7 +125,7 @@ EventRows collect_rows(const AreaEvent& event) {
       rows.push_back(make_terminal_row(terminal_catalog, entry.terminal, entry.time,
                                        entry.is_closed ? "breaker_closed" : "breaker_opened"));
       if (!entry.is_closed) {
-        add_preceding_command(event, entry.terminal, rows.back());
+        add_preceding_command(commands, entry.terminal, rows.back());
       }
     }
   }

@@ -6,14 +6,19 @@
 #include "operations/history/frame_traces.hpp"
 #include "operations/history/record_values.hpp"
 #include "operations/history/text_formats.hpp"
+#include "operations/monitor/breaker_commands.hpp"
 
 namespace wabp {
 namespace {
+
+/// The logs do not have a trip output's `pulse`, so the channels show its default.
+constexpr Duration kTripPulseLength = 150ms;
 
 /// What is known of one terminal.
 struct TerminalSignals {
   Trace trace;
   std::map<Tick, PrimarySample> samples;
+  std::vector<BreakerCommand> commands;
 };
 
 /// Adds the channels of one terminal to a record.
@@ -32,7 +37,9 @@ class ChannelWriter {
     }
     add_status_channels();
     add_command_channel("trip_signal", [](Verdict verdict) { return verdict == Verdict::executed; });
-    add_command_channel("trip_inhibited", is_inhibited);
+    add_command_channel("trip_inhibited",
+                        [](Verdict verdict) { return verdict == Verdict::blocked || verdict == Verdict::shadow; });
+    add_command_notes();
   }
 
  private:
@@ -114,14 +121,22 @@ class ChannelWriter {
   }
 
   void add_command_channel(std::string_view signal, bool (*is_selected)(Verdict)) {
-    Timestamp time = kNever;
-    for (const CommandEntry& entry : event_.fault.get_entries<CommandEntry>()) {
-      if (is_selected(entry.verdict) && event_.fault.catalog->find_substation(terminal_) == entry.substation &&
-          std::ranges::count(as_span(entry.decision.breakers), terminal_) > 0) {
-        time = std::min(time, entry.time);
+    add_status(signal, [&](Tick tick) {
+      return std::ranges::any_of(signals_.commands, [&](const BreakerCommand& command) {
+        return is_selected(command.verdict) && command.time <= tick && tick < command.time + kTripPulseLength;
+      });
+    });
+  }
+
+  void add_command_notes() {
+    for (const BreakerCommand& command : signals_.commands) {
+      if ((command.verdict == Verdict::partly_blocked || is_incomplete_execution(command.verdict)) &&
+          command.time <= *ticks_.rbegin()) {
+        record_.notes.push_back(fmt::format("{} may lack a pulse at {}, where the command's verdict was {}",
+                                            make_channel_name("trip_signal"), format_time(command.time),
+                                            get_name(command.verdict)));
       }
     }
-    add_status(signal, [&](Tick tick) { return tick >= time; });
   }
 
   const AreaEvent& event_;
@@ -140,6 +155,10 @@ std::map<TerminalId, TerminalSignals> collect_signals(const AreaEvent& event) {
     if (auto samples = expand_recordings(event, terminal, find_record_range(event)); !samples.empty()) {
       signals[terminal].samples = std::move(samples);
     }
+  }
+  BreakerCommands commands = collect_breaker_commands(event);
+  for (auto& [terminal, terminal_signals] : signals) {
+    terminal_signals.commands = std::move(commands[terminal]);
   }
   return signals;
 }

@@ -3,6 +3,7 @@
 #include "apps/cli/monitoring/common_options.hpp"
 #include "common/core/errors.hpp"
 #include "operations/history/text_formats.hpp"
+#include "operations/monitor/event_omissions.hpp"
 #include "operations/monitor/event_sequence.hpp"
 #include "operations/monitor/text_output.hpp"
 #include "operations/monitor/trace_export.hpp"
@@ -29,19 +30,33 @@ struct ExplainOptions {
 /// Waits for the entries of a fault that has only just happened.
 AreaEvent wait_for_event(const MasterClients& masters, const FaultHistory& fault) {
   constexpr Duration kPollInterval = 250ms;
-  constexpr Duration kMaxArrivalTime = kMaxRecordingLength + kMaxRecordingHoldTime + 1s;
+  constexpr Duration kMaxArrivalTime = kEventLagTime + kMaxRecordingLength + kMaxRecordingHoldTime + 1s;
   const std::vector<HistorySource> sources = get_area_sources(masters, to_underlying(fault.catalog->get_area().id));
   for (Duration waited{};; waited += kPollInterval) {
     AreaEvent event = read_area_event(sources, fault);
     const bool may_arrive = std::chrono::abs(read_system_time() - fault.window.start) < kMaxArrivalTime &&
                             waited < kMaxArrivalTime && event.history.list_offline_logs().size() < sources.size();
-    if (!may_arrive || (event.history.is_complete() && find_unrecorded_terminals(event).empty())) {
+    if (!may_arrive || (event.history.is_complete() && find_unmerged_substations(event).empty())) {
       return event;
     }
     if (waited == Duration{}) {
       fmt::print(stderr, "Waiting up to {} s for the rest of the event\n", kMaxArrivalTime / 1s + 1);
     }
     std::this_thread::sleep_for(kPollInterval);
+  }
+}
+
+void print_omissions(const MasterClients& masters, const AreaEvent& event) {
+  std::vector<OrderedJson> statuses;
+  const std::vector<std::string> offline_masters = event.history.list_offline_logs();
+  for (const MasterClient& master : masters) {
+    if (master.get_catalog().get_area().id == event.fault.catalog->get_area().id &&
+        std::ranges::count(offline_masters, master.get_name()) == 0) {
+      statuses.push_back(master.fetch_status());
+    }
+  }
+  for (const std::string& warning : describe_omissions(event, statuses)) {
+    fmt::print(stderr, "wabp: {}\n", warning);
   }
 }
 
@@ -111,10 +126,7 @@ ExitStatus print_explanation(const ExplainOptions& options) {
   }
   if (options.needs_event()) {
     const AreaEvent event = wait_for_event(masters, *fault);
-    if (!event.history.is_complete()) {
-      fmt::print(stderr, "wabp: the area's history from {} until {} is incomplete, so the report may lack events\n",
-                 format_time(event.range.from), format_time(event.range.until));
-    }
+    print_omissions(masters, event);
     export_event(event, options);
   }
   return ExitStatus::success;
