@@ -15,8 +15,13 @@ constexpr Duration kHandoverTolerance = kStatusInterval * 3 / 2;
 
 }  // namespace
 
-EventPublisher::EventPublisher(const MasterDaemonConfig& config, EventFeed& feed, Duration now)
-    : catalog_(config), event_log_(catalog_, feed, now), started_at_(now), sampled_at_(now), holder_seen_at_(now) {
+EventPublisher::EventPublisher(const MasterDaemonConfig& config, const HistorySource& log, EventFeed& feed,
+                               Duration now)
+    : catalog_(config),
+      event_log_({&catalog_, log.read_page, log.query_progress}, feed, now),
+      started_at_(now),
+      sampled_at_(now),
+      holder_seen_at_(now) {
   if (config.outstation) {
     outstation_.emplace(*config.outstation, get_common_address(config), list_points(catalog_));
   }
@@ -38,14 +43,29 @@ void EventPublisher::update_state(const MasterStatus& status, Duration now) {
   }
 }
 
+bool EventPublisher::detect_event_loss(const LogStatus& log) {
+  // The pulse's time is unknown without a state.
+  if (!update_.on_addresses) {
+    return false;
+  }
+  // A log that has not been read cannot show that this is the master's first process.
+  const bool may_have_restarted =
+      !std::exchange(has_served_state_, true) && (log.is_disk_failed || log.is_disk_stalled);
+  return event_log_.take_loss_flag() || may_have_restarted;
+}
+
 void EventPublisher::publish_events(const MasterStatus& status, Duration now) {
   const std::vector<FaultEvent> faults = event_log_.log_entries(now);
   event_log_.log_alarms(status, now);
+  substation_refusal_count_ += std::ranges::count_if(faults, &FaultEvent::is_substation_refusal);
   if (!outstation_) {
     return;
   }
   update_state(status, now);
   update_.pulses.clear();
+  if (detect_event_loss(status.log)) {
+    update_.pulses.emplace_back(get_address(AreaSignal::events_lost), update_.time_tag.time);
+  }
   for (const FaultEvent& fault : faults) {
     if (const std::optional<PointAddress> address = find_pulse_address(fault);
         address && catalog_.find_zone(fault.window.zone) != nullptr) {

@@ -30,13 +30,6 @@ std::vector<std::shared_ptr<Pollable>> start_admin_service(const MasterDaemonCon
   const auto catalog = std::make_shared<const AreaCatalog>(config);
   // The history routes run on the thread that may block, which is not the sampler's reader.
   const auto progress = std::make_shared<SharedProgress>();
-  const auto sample_status = [progress, fill_status = std::move(fill_status)](MasterStatus& status) {
-    fill_status(status);
-    progress->is_log_complete = is_stored_history_complete(status.log);
-    progress->time = to_tick(status.time - status.clock_error);
-    progress->extended_entry_end = status.extended_entry_end;
-    progress->covered_until = status.covered_until;
-  };
   const auto read_page = [data_directory = config.runtime.data_directory, progress](const PageQuery& query) {
     return read_log_page_at(data_directory, query, progress->time.load());
   };
@@ -44,6 +37,17 @@ std::vector<std::shared_ptr<Pollable>> start_admin_service(const MasterDaemonCon
                             return MasterProgress{progress->is_log_complete, progress->time, progress->covered_until,
                                                   progress->extended_entry_end};
                           }};
+  const auto publisher = event_feed != nullptr
+                             ? std::make_shared<EventPublisher>(config, log, *event_feed, read_monotonic_time())
+                             : nullptr;
+  const auto sample_status = [progress, publisher, fill_status = std::move(fill_status)](MasterStatus& status) {
+    fill_status(status);
+    status.refusal_count += publisher ? publisher->get_substation_refusal_count() : 0;
+    progress->is_log_complete = is_stored_history_complete(status.log);
+    progress->time = to_tick(status.time - status.clock_error);
+    progress->extended_entry_end = status.extended_entry_end;
+    progress->covered_until = status.covered_until;
+  };
   const auto gateway =
       std::make_shared<OrderGateway>(config.master, log_service, std::move(submit_order), std::move(copy_rejection));
   const auto make_routes = [&](StatusSampler<MasterStatus>& sampler) {
@@ -75,8 +79,6 @@ std::vector<std::shared_ptr<Pollable>> start_admin_service(const MasterDaemonCon
                            .has_own_thread = true};
     return routes;
   };
-  const auto publisher =
-      event_feed != nullptr ? std::make_shared<EventPublisher>(config, *event_feed, read_monotonic_time()) : nullptr;
   const auto on_sample = [publisher](const MasterStatus& status) {
     if (publisher) {
       publisher->publish_events(status, read_monotonic_time());

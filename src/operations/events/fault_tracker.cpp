@@ -11,13 +11,7 @@ bool is_final_outcome(std::string_view outcome) {
 }  // namespace
 
 void FaultTracker::add_entry(const LogEntry& entry, ByteSpan bytes, Duration now) {
-  // A substation that hears no master refuses every pickup. Only the masters' logs tell which of those count.
-  const auto* refusal = std::get_if<RefusalEntry>(&entry);
-  if (refusal != nullptr && refusal->refusal.reason == RefusalReason::no_holder &&
-      !is_master(catalog_.get_area(), refusal->reporter)) {
-    return;
-  }
-  if (refusal != nullptr && refusal->is_outage()) {
+  if (const auto* refusal = std::get_if<RefusalEntry>(&entry); refusal != nullptr && refusal->is_outage()) {
     return;
   }
   const Window& window = *get_window(entry);
@@ -67,7 +61,11 @@ bool FaultTracker::report_row(const Window& window, Duration now, std::vector<Fa
     is_reported |= windows_.at(entry.refusal.window).reported_outcome == outcome;
   }
   if (!is_reported) {
-    events.push_back({row.window, std::move(summary), head.reported_outcome});
+    const bool is_substation_refusal =
+        outcome == "refused" && std::ranges::none_of(row.get_entries<RefusalEntry>(), [&](const RefusalEntry& entry) {
+          return is_master(catalog_.get_area(), entry.reporter);
+        });
+    events.push_back({row.window, is_substation_refusal, std::move(summary), head.reported_outcome});
   }
   head.reported_outcome = outcome;
   if (is_final_outcome(outcome)) {

@@ -6,6 +6,8 @@ namespace wabp {
 
 struct FaultEvent {
   Window window;
+  /// The row has only the refusals of substations.
+  bool is_substation_refusal = false;
   /// The result of summarize_fault().
   OrderedJson summary;
   /// The outcome of the row's previous event. Empty in its first.

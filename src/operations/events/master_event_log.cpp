@@ -47,12 +47,12 @@ AlarmSet get_substation_alarms(const SubstationLinkStatus& link, AlarmSet last_k
   return alarms;
 }
 
-MasterEventLog::MasterEventLog(const AreaCatalog& catalog, EventFeed& feed, Duration now)
-    : catalog_(catalog), feed_(feed), started_at_(now) {}
+MasterEventLog::MasterEventLog(const HistorySource& log, EventFeed& feed, Duration now)
+    : catalog_(*log.catalog), feed_(feed), started_at_(now), refusal_verifier_(log) {}
 
 MasterEventLog::~MasterEventLog() {
   log_entries(Duration{});
-  log_entries(Duration::max() - FaultTracker::kSettlingTime);
+  log_entries(Duration::max() / 2);
 }
 
 void MasterEventLog::log_entry(const LogEntry& entry) {
@@ -61,7 +61,8 @@ void MasterEventLog::log_entry(const LogEntry& entry) {
       logged_orders_.push_back(order->signed_order.signature);
       spdlog::info("order {}", format_named_order(catalog_, order->signed_order.order));
     }
-  } else if (const auto* rejection = std::get_if<RejectedOrderEntry>(&entry)) {
+  } else if (const auto* rejection = std::get_if<RejectedOrderEntry>(&entry);
+             rejection != nullptr && !rejection->is_deferral_marker()) {
     spdlog::warn("rejected_order {} result={} master={} client={} omitted={}",
                  format_named_order(catalog_, rejection->signed_order.order), get_name(rejection->result),
                  quote_text(catalog_.get_node_name(rejection->master)), ::inet_ntoa({htonl(rejection->client_host)}),
@@ -77,13 +78,21 @@ void MasterEventLog::log_entry(const LogEntry& entry) {
 }
 
 std::vector<FaultEvent> MasterEventLog::log_entries(Duration now) {
-  log_dropped_events(feed_.read_entries([&](const LogEntry& entry, ByteSpan bytes) {
-    if (get_window(entry) != nullptr) {
+  for (const RefusalEntry& refusal : refusal_verifier_.take_verified_refusals(now)) {
+    faults_.add_entry(refusal, encode_entry(refusal), now);
+  }
+  const std::uint64_t dropped_count = feed_.read_entries([&](const LogEntry& entry, ByteSpan bytes) {
+    if (RefusalVerifier::needs_verification(entry, catalog_.get_area())) {
+      refusal_verifier_.add_refusal(std::get<RefusalEntry>(entry), now);
+    } else if (get_window(entry) != nullptr) {
       faults_.add_entry(entry, bytes, now);
     } else {
       log_entry(entry);
     }
-  }));
+  });
+  log_dropped_events(dropped_count);
+  const bool has_restarted = feed_.has_earlier_history() && !std::exchange(has_seen_earlier_history_, true);
+  has_lost_events_ |= dropped_count > 0 || has_restarted;
   std::vector<FaultEvent> events = faults_.take_events(now);
   std::ranges::for_each(events, log_fault);
   return events;

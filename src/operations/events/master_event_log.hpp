@@ -4,6 +4,7 @@
 
 #include "node/master/master_status.hpp"
 #include "operations/events/fault_tracker.hpp"
+#include "operations/events/refusal_verifier.hpp"
 #include "protocol/replication/event_feed.hpp"
 
 namespace wabp {
@@ -19,8 +20,9 @@ class MasterEventLog {
   /// Bytes for the EventFeed: about 1,500 line trips.
   static constexpr std::size_t kFeedCapacity = std::size_t{1} << 20U;
 
-  /// `catalog` and `feed` must outlive the object. The functions' `now` is a monotonic time.
-  MasterEventLog(const AreaCatalog& catalog, EventFeed& feed, Duration now);
+  /// `log` is the master's own. Its catalog and `feed` must outlive the object. The functions' `now` is a monotonic
+  /// time.
+  MasterEventLog(const HistorySource& log, EventFeed& feed, Duration now);
   MasterEventLog(const MasterEventLog&) = delete;
   /// Logs the remaining entries.
   ~MasterEventLog();
@@ -28,6 +30,9 @@ class MasterEventLog {
   /// Returns the faults that it has logged.
   std::vector<FaultEvent> log_entries(Duration now);
   void log_alarms(const MasterStatus& status, Duration now);
+
+  /// Returns whether events have been lost since the previous call: by an overflow of the feed, or by a restart.
+  bool take_loss_flag() { return std::exchange(has_lost_events_, false); }
 
  private:
   void log_entry(const LogEntry& entry);
@@ -37,6 +42,9 @@ class MasterEventLog {
   EventFeed& feed_;
   Duration started_at_;
   FaultTracker faults_{catalog_};
+  RefusalVerifier refusal_verifier_;
+  bool has_lost_events_ = false;
+  bool has_seen_earlier_history_ = false;
   /// An order arrives from the operator, the peer and the peer's log.
   boost::circular_buffer<decltype(SignedOrder::signature)> logged_orders_{4 * kTrackedOrderCount};
   AlarmSet logged_alarms_;

@@ -4,10 +4,16 @@ namespace wabp {
 namespace {
 
 bool is_event(const LogEntry& entry) {
+  if (const auto* command = std::get_if<CommandEntry>(&entry)) {
+    return command->verdict != Verdict::duplicate;
+  }
+  if (const auto* breaker_event = std::get_if<BreakerEventEntry>(&entry)) {
+    return breaker_event->event == BreakerEvent::trip_signal;
+  }
   return std::visit(
       []<class Entry>(const Entry&) {
-        return boost::mp11::mp_contains<std::variant<DecisionEntry, OutcomeEntry, RefusalEntry, CommandEntry,
-                                                     EpochEntry, OrderEntry, TripTestEntry, RejectedOrderEntry>,
+        return boost::mp11::mp_contains<std::variant<DecisionEntry, OutcomeEntry, RefusalEntry, EpochEntry, OrderEntry,
+                                                     TripTestEntry, RejectedOrderEntry>,
                                         Entry>::value;
       },
       entry);
@@ -29,6 +35,9 @@ void EventFeed::add_merged_entry(const LogEntry& entry) {
   const auto* order = std::get_if<OrderEntry>(&entry);
   const bool is_recent = window != nullptr ? window->start >= started_at_
                                            : order != nullptr && order->signed_order.order.issued_at >= started_at_;
+  if (!is_recent && (window != nullptr || order != nullptr)) {
+    mark_earlier_history();
+  }
   if (is_recent && is_event(entry) && !merged_entries_.push_encoded(entry)) {
     ++dropped_count_;
   }

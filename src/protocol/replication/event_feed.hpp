@@ -22,6 +22,11 @@ class EventFeed {
   void add_own_entry(const LogEntry& entry);
   /// Log thread.
   void add_merged_entry(const LogEntry& entry);
+  /// Log thread: the node has run before, so the feed lacks the events since its reader's last one.
+  void mark_earlier_history() { has_earlier_history_ = true; }
+
+  /// Reader: returns whether the log has shown a process or a fault from before `started_at`.
+  bool has_earlier_history() const { return has_earlier_history_; }
 
   /// Reader: visits the queued entries. Returns how many a full queue has dropped since the previous call.
   std::uint64_t read_entries(const std::function<void(const LogEntry&, ByteSpan)>& visitor);
@@ -31,6 +36,7 @@ class EventFeed {
   ByteQueue own_entries_;
   ByteQueue merged_entries_;
   std::atomic<std::uint64_t> dropped_count_ = 0;
+  std::atomic<bool> has_earlier_history_ = false;
 };
 
 }  // namespace wabp

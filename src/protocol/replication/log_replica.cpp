@@ -185,6 +185,10 @@ void LogReplica::append_entries(const EntryList& entries, std::optional<NodeId> 
       on_entry_appended(*entry);
       if (source && role_.event_feed != nullptr) {
         role_.event_feed->add_merged_entry(*entry);
+        // An entry of this master that its log lacked is from a process whose disk was lost.
+        if (const auto* use = std::get_if<CatalogUseEntry>(entry); use != nullptr && use->master == role_.master) {
+          role_.event_feed->mark_earlier_history();
+        }
       }
       if (audit_recovery_.has_missing_order()) {
         audit_recovery_.on_entry_appended(compute_log_hash(entry_bytes));

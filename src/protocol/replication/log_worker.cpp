@@ -92,7 +92,13 @@ void LogWorker::open_replica() {
     throw CorruptionError(fmt::format("the log no longer has its {} synced entries", synced_end_.entry_count));
   }
   const auto& coverage_ends = replica_->get_state().coverage_ends;
-  if (!std::exchange(has_opened_log_, true) && role_.master && coverage_ends.contains(*role_.master)) {
+  if (std::exchange(has_opened_log_, true)) {
+    return;
+  }
+  if (role_.event_feed != nullptr && replica_->get_state().end.entry_count > 0) {
+    role_.event_feed->mark_earlier_history();
+  }
+  if (role_.master && coverage_ends.contains(*role_.master)) {
     previous_coverage_end_ = coverage_ends.at(*role_.master);
   }
 }

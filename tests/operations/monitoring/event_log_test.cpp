@@ -60,10 +60,11 @@ class EventLog : public LoggedArea {
 
   std::shared_ptr<spdlog::logger> previous_logger = spdlog::default_logger();
   std::ostringstream text;
-  AreaCatalog catalog{primary};
   EventFeed feed{MasterEventLog::kFeedCapacity, Timestamp{}};
   Duration now{};
-  std::optional<MasterEventLog> event_log{std::in_place, catalog, feed, now};
+  MasterClients clients = make_clients();
+  HistorySource own_log = get_history_sources(clients).front();
+  std::optional<MasterEventLog> event_log{std::in_place, own_log, feed, now};
 };
 
 TEST_F(EventLog, TripHasOneLineWithNames) {
@@ -93,16 +94,33 @@ TEST_F(EventLog, RefusalsOfOneFaultShareALine) {
   feed.add_own_entry(make_refusal(kPrimary, 0ms, RefusalReason::bad_quality));
   EXPECT_THAT(poll_lines(1s), ElementsAre(AllOf(StartsWith("fault refused"), HasSubstr("bad_quality"))));
   feed.add_merged_entry(make_refusal(kStandby, -2ms, RefusalReason::bad_quality));
-  feed.add_merged_entry(make_refusal(kSubstation, 2s, RefusalReason::no_holder));
   EXPECT_THAT(poll_lines(1s), IsEmpty());
   feed.add_own_entry(make_refusal(kPrimary, 5s, RefusalReason::cleared_by_main));
   event_log.reset();
   EXPECT_THAT(take_lines(), ElementsAre(StartsWith("fault cleared_by_main")));
 }
 
+TEST_F(EventLog, SubstationsRefusalIsAnEventUnlessTheMastersCoverIt) {
+  const RefusalEntry covered = make_refusal(kSubstation, 2s, RefusalReason::no_holder);
+  const RefusalEntry listed = make_refusal(kSubstation, 6s, RefusalReason::no_holder);
+  write_log(primary.runtime.data_directory,
+            {.entries = {covered, listed, CoverageEntry{kPrimary, {}, Tick{5s}, {{kSubstation, Tick{}}}}}});
+  feed.add_merged_entry(covered);
+  feed.add_merged_entry(listed);
+  std::vector<FaultEvent> events;
+  for (int poll_count = 0; events.empty() && poll_count < 3000; ++poll_count) {
+    std::this_thread::sleep_for(10ms);
+    events = event_log->log_entries(now += 1s);
+  }
+  ASSERT_EQ(events.size(), 1);
+  EXPECT_EQ(events[0].window, listed.refusal.window);
+  EXPECT_TRUE(events[0].is_substation_refusal);
+  EXPECT_THAT(poll_lines(10s), ElementsAre(AllOf(StartsWith("fault refused"), HasSubstr("no_holder"))));
+}
+
 TEST_F(EventLog, MergedHistoryIsNoEventAndOverflowIsReported) {
   EventFeed small_feed(512, make_numbered_decision(5).window.start + 1ms);
-  MasterEventLog log(catalog, small_feed, now);
+  MasterEventLog log(own_log, small_feed, now);
   small_feed.add_merged_entry(make_command_entry(5));
   EXPECT_THAT(log.log_entries(now), IsEmpty());
   for (int number = 6; number < 100; ++number) {
@@ -159,6 +177,9 @@ TEST_F(EventLog, SubstationLogsEachVerdictOnceAndOnlyItsOwnOrders) {
       command.verdict = verdict;
       log.get_feed().add_own_entry(command);
     }
+    command.verdict = Verdict::partly_blocked;
+    log.get_feed().add_own_entry(BreakerEventEntry{command.decision.breakers[0]});
+    log.get_feed().add_own_entry(command);
     log.get_feed().add_own_entry(make_block(7));
     log.get_feed().add_own_entry(make_block(8));
     log.get_feed().add_own_entry(make_refusal(kSubstation, 1s, RefusalReason::no_holder));
@@ -166,6 +187,7 @@ TEST_F(EventLog, SubstationLogsEachVerdictOnceAndOnlyItsOwnOrders) {
   EXPECT_THAT(take_lines(),
               ElementsAre(StartsWith("command stale_epoch"),
                           AllOf(StartsWith("command executed"), HasSubstr(R"(breakers="bay 1" master="primary")")),
+                          AllOf(StartsWith("command partly_blocked"), HasSubstr(R"(tripped="bay 1")")),
                           AllOf(StartsWith("order block"), HasSubstr(kQuotedZoneName)), StartsWith("pickup refused")));
 }
 

@@ -65,7 +65,7 @@ class OutstationServer : public LoggedArea {
   }
 
   void start_server() {
-    publisher.emplace(primary, feed, now);
+    publisher.emplace(primary, get_history_sources(clients).front(), feed, now);
     publish_status(1s);
     while (!publisher->get_outstation()->find_local_address()) {
       std::this_thread::sleep_for(10ms);
@@ -88,6 +88,7 @@ class OutstationServer : public LoggedArea {
     return client.list_objects(30);
   }
 
+  MasterClients clients = make_clients();
   MasterStatus status;
   EventFeed feed{4096, Timestamp{}};
   Duration now{};

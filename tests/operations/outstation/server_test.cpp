@@ -1,12 +1,13 @@
 #include "operations/monitor/point_list_export.hpp"
 #include "operations/outstation/outstation_server.hpp"
+#include "platform/storage/threaded_log_service.hpp"
 
 namespace wabp {
 namespace {
 
 using Events = std::vector<std::pair<int, int>>;
 
-TEST_F(OutstationServer, IsOffByDefault) { EXPECT_FALSE(EventPublisher(standby, feed, now).get_outstation()); }
+TEST_F(OutstationServer, IsOffByDefault) { EXPECT_FALSE(EventPublisher(standby, {}, feed, now).get_outstation()); }
 
 TEST_F(OutstationServer, ServesTheStateAndItsChanges) {
   start_server();
@@ -52,6 +53,76 @@ TEST_F(OutstationServer, StoppedDecisionThreadInvalidatesTheState) {
   publisher->publish_events(status, now + 2s);
   EXPECT_THAT(read_events(), testing::Contains(testing::Pair(1'000'140, 0x81)));
   EXPECT_EQ(TcpClient(address, 1).interrogate_station(), std::vector<PointAddress>{});
+}
+
+class EventLoss : public OutstationServer {
+ protected:
+  /// Opens the primary's log with `feed`, and closes it after one commit.
+  void run_log_service() {
+    open_log_service(primary.master, primary.runtime.data_directory, std::nullopt, {}, {&feed})
+        ->append_entry(CoverageEntry{kPrimary});
+  }
+
+  const Events loss_pulse{{get_address(AreaSignal::events_lost), 1}, {get_address(AreaSignal::events_lost), 0}};
+};
+
+TEST_F(EventLoss, IsNotSignaledAfterTheFirstStart) {
+  run_log_service();
+  start_server();
+  EXPECT_EQ(read_events(), Events{});
+}
+
+TEST_F(EventLoss, IsSignaledOnceToEachClientAfterARestart) {
+  run_log_service();
+  run_log_service();
+  start_server();
+  EXPECT_EQ(read_events(), loss_pulse);
+  publish_status();
+  EXPECT_EQ(read_events(), Events{});
+  TcpClient other_client(address, 2);
+  other_client.interrogate_station();
+  EXPECT_EQ(other_client.list_objects(30), loss_pulse);
+}
+
+TEST_F(EventLoss, IsSignaledAfterAStartWithAnUnreadableLog) {
+  status.log.is_disk_stalled = true;
+  start_server();
+  EXPECT_EQ(read_events(), loss_pulse);
+}
+
+TEST_F(EventLoss, IsSignaledOnceWhileAnEmptyLogIsRefilled) {
+  start_server();
+  for (const Events& expected : {loss_pulse, Events{}}) {
+    feed.add_merged_entry(make_command_entry(-1));
+    publish_status();
+    EXPECT_EQ(read_events(), expected);
+  }
+}
+
+TEST_F(EventLoss, IsSignaledAtEachOverflowOfTheFeed) {
+  start_server();
+  for (const auto add_entry : {&EventFeed::add_own_entry, &EventFeed::add_merged_entry}) {
+    for (int count = 0; count < 100; ++count) {
+      (feed.*add_entry)(make_command_entry(5));
+    }
+    publish_status();
+    EXPECT_THAT(read_events(), testing::IsSupersetOf(loss_pulse));
+    publish_status();
+    EXPECT_EQ(read_events(), Events{});
+  }
+}
+
+TEST_F(OutstationServer, SubstationsRefusalIsPulsedAndCounted) {
+  const RefusalEntry refusal{kSubstation, {make_numbered_decision(5).window, RefusalReason::no_holder}};
+  write_log(primary.runtime.data_directory, {.entries = {refusal}});
+  start_server();
+  feed.add_merged_entry(refusal);
+  for (int poll_count = 0; publisher->get_substation_refusal_count() == 0 && poll_count < 3000; ++poll_count) {
+    std::this_thread::sleep_for(10ms);
+    publish_status();
+  }
+  EXPECT_EQ(read_events(), (Events{{1'000'147, 1}, {1'000'147, 0}}));
+  EXPECT_EQ(publisher->get_substation_refusal_count(), 1);
 }
 
 TEST_F(OutstationServer, UnlistedClientIsDisconnected) {
