@@ -93,7 +93,10 @@ void CoverageRecorder::on_timer(const ClockReading& clock, Tick reported_until, 
   last_change_tick_ = std::max(last_change_tick_, std::min(last_disturbance_tick, settled_until_));
   if (has_unlogged_change()) {
     last_change_tick_ = settled_until_;
-  } else if (logged_until_ != Tick{} && log_status.synced_count >= logged_entry_count_) {
+  } else if (logged_until_ != Tick{} && log_status.synced_count < logged_entry_count_) {
+    // Entries that only supersede each other must not fill the queue of a stalled disk.
+    return;
+  } else if (logged_until_ != Tick{}) {
     covered_until_ = settled_until_;
     extended_entry_end_ = logged_until_;
   }

@@ -175,6 +175,11 @@ OrderedJson describe_completeness(const MergedHistory& history, std::size_t gap_
   if (gaps.size() > gap_limit) {
     // A gap that still lasts is kept, however early it began.
     std::ranges::stable_sort(gaps, std::greater(), [](const AreaGap& item) { return item.gap.ticks.until; });
+    // The range in which every gap is listed begins after the omitted ones.
+    if (checked) {
+      description["checked_from"] = format_time(
+          std::clamp(gaps[gap_limit].gap.ticks.until, checked->from, std::max(checked->from, checked->until)));
+    }
     gaps.resize(gap_limit);
     std::ranges::stable_sort(gaps, std::greater(), [](const AreaGap& item) { return item.gap.ticks.from; });
   }

@@ -77,6 +77,16 @@ TEST_F(HistoryGaps, MastersCoverageSupersedesOnlyASubstationsUnconfirmedRefusal)
   EXPECT_EQ(starts_ms, (std::vector<std::int64_t>{2000, 3000, 4000, 4950, 6000}));
 }
 
+TEST_F(HistoryGaps, CheckedRangeOfALimitedAnswerHasNoOmittedGap) {
+  write_merged_logs({make_coverage_entry(kPrimary, 0s, 1s), make_coverage_entry(kPrimary, 2s, 3s),
+                     make_coverage_entry(kPrimary, 4s, 5s)});
+  const MergedHistory history(sources, PageQuery{});
+  EXPECT_EQ(describe_completeness(history, 2)["checked_from"], format_time(kStart));
+  const OrderedJson answer = describe_completeness(history, 1);
+  EXPECT_EQ(answer["gaps"], make_gaps(3s, 4s));
+  EXPECT_EQ(answer["checked_from"], format_time(kStart + 2s));
+}
+
 TEST_F(HistoryGaps, ExplanationHasOnlyTheGapsAroundItsFault) {
   write_merged_logs({make_coverage_entry(kPrimary, 0s, 5s), make_coverage_entry(kPrimary, 7s, 9s)});
   EXPECT_TRUE(MergedHistory(sources, Window{kLoggedZone, 1, kStart + 8900ms}).is_complete());
@@ -142,7 +152,7 @@ TEST_F(HistoryGaps, RejectedOrderInBothLogsIsListedOnceForEachMasterThatRejected
   write_log(primary.runtime.data_directory, {.entries = entries});
   write_log(standby.runtime.data_directory, {.entries = entries});
   MergedHistory history(sources, PageQuery{});
-  const OrderedJson rejections = read_rejected_orders(history);
+  const OrderedJson rejections = read_rejected_orders(history).descriptions;
   ASSERT_EQ(rejections.size(), 2);
   EXPECT_EQ(rejections[0]["master"], "primary");
   EXPECT_EQ(rejections[1]["master"], "standby");

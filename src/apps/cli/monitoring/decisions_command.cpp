@@ -55,7 +55,12 @@ void print_table(MergedHistory& history, const DecisionsOptions& options) {
   if (!options.limit && rows.size() == kDefaultTableLimit) {
     fmt::print("These are the latest {}; --limit, --csv and --json give more.\n", kDefaultTableLimit);
   }
-  fmt::print("{}", format_gaps(describe_completeness(history, options.limit.value_or(kDefaultTableLimit))["gaps"]));
+  const OrderedJson completeness = describe_completeness(history, options.limit.value_or(kDefaultTableLimit));
+  fmt::print("{}", format_gaps(completeness["gaps"]));
+  if (const std::optional<TickInterval> checked = history.find_checked_range();
+      checked && completeness["checked_from"] != format_time(checked->from)) {
+    fmt::print("Further gaps end before {}; --json gives all.\n", completeness["checked_from"].get<std::string>());
+  }
   if (options.from.empty() || options.until.empty()) {
     print_checked_range(history);
   }
