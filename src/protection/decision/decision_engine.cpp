@@ -199,15 +199,17 @@ void DecisionEngine::select_zone(std::uint32_t zone_index, bool is_picked_up, Ti
 }
 
 void DecisionEngine::update_zone(std::uint32_t zone_index, Tick tick, Timestamp received_at) {
-  last_disturbance_tick_ = std::max(last_disturbance_tick_, tick);
   Zone& zone = zones_[zone_index];
   const auto records = find_zone_records(zone, tick);
   // The records of different substations may be evaluated in another order than they arrived in.
   for (std::size_t index = 0; index < records.size(); ++index) {
     if (records[index] != nullptr) {
       received_at = std::max(received_at, store_.get_receive_time(zone.terminal_indexes[index], tick));
+      last_pickup_tick_ = records[index]->is_picked_up() ? std::max(last_pickup_tick_, tick) : last_pickup_tick_;
     }
   }
+  // A zone that is switched off, or has a failed VT, is evaluated for as long as that lasts.
+  last_disturbance_tick_ = std::max(last_disturbance_tick_, std::min(tick, to_tick(last_pickup_tick_ + kMaxTickAge)));
   const std::optional<Window> window = zone.tracker.on_records(tick, as_span(records), received_at);
   last_fault_tick_ = std::max(last_fault_tick_, zone.tracker.get_last_fault_tick());
   activities_[zone_index].may_trip_soon = zone.tracker.may_trip_soon();
@@ -323,6 +325,7 @@ void DecisionEngine::discard_future_state(Timestamp now) {
   }
   const Tick tick = to_tick(now);
   last_fault_tick_ = std::min(last_fault_tick_, tick);
+  last_pickup_tick_ = std::min(last_pickup_tick_, tick);
   last_disturbance_tick_ = std::min(last_disturbance_tick_, tick);
   newest_tick_ = tick;
   for (std::uint32_t zone_index = 0; zone_index < zones_.size(); ++zone_index) {

@@ -93,7 +93,7 @@ class DecisionEngine {
   /// Returns the latest tick at which one of the area's zones was faulted; Tick{} if none.
   Tick get_last_fault_tick() const { return last_fault_tick_; }
 
-  /// Returns the latest tick at which a zone was evaluated, because it was disturbed or had not yet recovered.
+  /// Returns the latest tick at which a zone was evaluated, at most a second after any terminal was picked up.
   Tick get_last_disturbance_tick() const { return last_disturbance_tick_; }
 
   /// Returns nullopt if MasterConfig::zones[`zone_index`] is protected at `now`.
@@ -230,6 +230,7 @@ class DecisionEngine {
   /// Set by a clock fault, until no tracker is ahead of the trusted clock.
   bool may_hold_future_ticks_ = false;
   Tick last_fault_tick_;
+  Tick last_pickup_tick_;
   Tick last_disturbance_tick_;
   Evidence evidence_;
   DecisionCounters counters_;

@@ -1,0 +1,10 @@
+# A switched-off bus kept its area disturbed for ever
+
+- **Found by** an independent tester (a model), who opened the only line of a radial substation.
+- **Symptom:** 10 of 10 stalls of 8 ms caused a handover, and each master wrote a coverage entry every second. A blown VT fuse did the same.
+- **Cause:** the area counted as disturbed whenever a zone was evaluated. A zone with an undervoltage is evaluated at each record, and so is one that no checkpoint proves fault-free.
+- **Fix:** an evaluation counts only within a second of the area's latest pickup. The zones are evaluated as before.
+- **Measured** in simulation, as the coverage entries of both masters from 20 to 40 s after the event, with one and two cores: 13 without an event, and 13 to 15 with a dead bus, an open end,
+  a blown fuse, an open or reversed CT, or a trip input that chatters four times a second.
+- **Cost:** a fault that begins in such an area now meets the idle failure timeout, as in any quiet area.
+- **Tests:** `simulation.Area/LastingCondition.*`, and `RecentDisturbance.*` for the handover that must remain.
