@@ -169,7 +169,10 @@ void WindowTracker::track_reclose(Tick tick, const RecordSummary& summary, bool 
       summary.has_flag(TerminalFlag::breaker_closed)) {
     last_reclose_tick_ = tick;
   }
-  if (tick <= closed_count_tick_ || !summary.is_complete()) {
+  // The record of an invalid reading has no position and no trip flag.
+  if (tick <= closed_count_tick_ || !summary.is_complete() ||
+      (summary.has_flag(TerminalFlag::bad_quality) &&
+       std::ranges::any_of(summary.get_records(), &TerminalRecord::is_unmeasured))) {
     return;
   }
   // A zone with a stuck breaker recloses without having been isolated.
