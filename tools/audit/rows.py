@@ -79,8 +79,8 @@ def find_row_errors(history: History, answer: Request, row: Row, executions: dic
     if row["outcome"] == "on_time" and (set(row["executed_substations"]) != targets or not 0 <= latency <= DEADLINE):
         yield f"has the latency {row['latency_ms']} ms and the executions {row['executed_substations']}"
     if (row["outcome"] == "late" and row["reason"] not in INCOMPLETE_REASONS
-            and executions.get(window, set()).issuperset(row["missing_substations"])):
-        yield f"names {row['missing_substations']} as missing, which executed"
+            and (names := executions.get(window, set()).intersection(row["missing_substations"]))):
+        yield f"names {sorted(names)} as missing, which executed"
     if (is_final_refusal(row) and not is_partial_row(history, answer, window)
             and (period := find_refused_period(history, window))):
         if any(other.zone == window.zone and abs(other.start - window.start) < 60 * MILLISECOND

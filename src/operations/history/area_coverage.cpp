@@ -74,7 +74,7 @@ void AreaCoverage::add_entry(const CoverageEntry& entry, const MisdatedCoverage&
       (substation == kLegacyPeriodId ? legacy_ticks_ : covered_ticks_[substation]) +=
           make_interval(misdated.find_valid_start(entry, from), until);
       if (substation != entry.reporter) {
-        master_ticks_[substation] += make_interval(misdated.find_valid_start(entry, from), until);
+        master_ticks_[substation][entry.reporter] += make_interval(misdated.find_valid_start(entry, from), until);
       }
     }
   }
@@ -123,12 +123,37 @@ TickSet AreaCoverage::find_covered_ticks(NodeId substation) const {
   return ticks;
 }
 
+bool AreaCoverage::is_invalidated(NodeId substation, TickInterval ticks) const {
+  const auto intersects_ticks = [&](const std::map<NodeId, TickSet>& sets, NodeId id) {
+    const auto found = sets.find(id);
+    return found != sets.end() && boost::icl::intersects(found->second, make_interval(ticks.from, ticks.until));
+  };
+  return intersects_ticks(covered_ticks_, kRevokedCoverageId) || intersects_ticks(overwritten_gaps_, substation);
+}
+
 bool AreaCoverage::is_covered_by_masters(NodeId substation, TickInterval ticks) const {
-  const auto covered = master_ticks_.find(substation);
+  const auto masters = master_ticks_.find(substation);
+  if (masters == master_ticks_.end()) {
+    return false;
+  }
   const auto interval = make_interval(ticks.from, ticks.until);
-  // The second condition excludes revoked and overwritten time.
-  return covered != master_ticks_.end() && boost::icl::contains(covered->second, interval) &&
-         boost::icl::contains(find_covered_ticks(substation), interval);
+  TickSet covered;
+  for (const auto& [master, master_ticks] : masters->second) {
+    covered += master_ticks & interval;
+  }
+  return boost::icl::contains(covered, interval) && !is_invalidated(substation, ticks);
+}
+
+bool AreaCoverage::is_covered_by(NodeId master, NodeId substation, TickInterval ticks) const {
+  const auto masters = master_ticks_.find(substation);
+  return masters != master_ticks_.end() && masters->second.contains(master) &&
+         boost::icl::contains(masters->second.at(master), make_interval(ticks.from, ticks.until)) &&
+         !is_invalidated(substation, ticks);
+}
+
+bool AreaCoverage::is_covered_after(NodeId substation, Tick tick) const {
+  const auto covered = covered_ticks_.find(substation);
+  return covered != covered_ticks_.end() && boost::icl::intersects(covered->second, make_interval(tick, Tick::max()));
 }
 
 std::optional<Tick> AreaCoverage::find_start(const std::set<NodeId>& substations) const {

@@ -28,6 +28,8 @@ class AreaCoverage {
   void add_outage(NodeId substation, TickInterval ticks);
   /// Adds evidence that a master of the area ran at `tick`.
   void add_activity(Tick tick) { first_activity_ = std::min(first_activity_, tick); }
+  /// Notes that `master` began to hold authority at `tick`.
+  void add_term_start(NodeId master, Tick tick) { term_starts_.emplace(master, tick); }
 
   /// Returns where the history of `substations` starts, or nullopt if nothing is known of it. The nodes of a new area
   /// start one after another, so that is when the last was first covered, unless there is a sign of earlier service.
@@ -41,16 +43,28 @@ class AreaCoverage {
   /// Returns whether the masters received the frames of `substation` throughout `ticks`, and logged every report of
   /// them.
   bool is_covered_by_masters(NodeId substation, TickInterval ticks) const;
+  /// The same for `master` alone.
+  bool is_covered_by(NodeId master, NodeId substation, TickInterval ticks) const;
+  /// Returns whether any entry covers `substation` at `tick` or later.
+  bool is_covered_after(NodeId substation, Tick tick) const;
+  bool has_term_start(NodeId master, TickInterval ticks) const {
+    return term_starts_.lower_bound({master, ticks.from}) != term_starts_.upper_bound({master, ticks.until});
+  }
+  /// False for the logs of releases up to 0.6.0, in which has_reports_of() is never true.
+  bool has_any_reports_of(NodeId master) const { return own_orders_.has_master(master); }
   /// Returns whether the logs have every decision and refusal that `master` reported for `ticks`.
   bool has_reports_of(NodeId master, TickInterval ticks) const { return own_orders_.is_running(master, ticks); }
 
  private:
   void add_entry(const CoverageEntry& entry, const MisdatedCoverage& misdated, Tick until);
   TickSet find_covered_ticks(NodeId substation) const;
+  /// Returns whether a clock step has revoked or overwritten the coverage of `substation` at any of `ticks`.
+  bool is_invalidated(NodeId substation, TickInterval ticks) const;
 
   std::map<NodeId, TickSet> covered_ticks_;
-  /// The part of `covered_ticks_` that masters have logged.
-  std::map<NodeId, TickSet> master_ticks_;
+  /// The part of `covered_ticks_` that masters have logged, by substation and then by master.
+  std::map<NodeId, std::map<NodeId, TickSet>> master_ticks_;
+  std::set<std::pair<NodeId, Tick>> term_starts_;
   std::map<NodeId, TickSet> overwritten_gaps_;
   std::map<NodeId, TickSet> outages_;
   OwnOrderCoverage own_orders_;

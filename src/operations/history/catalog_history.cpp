@@ -81,7 +81,7 @@ void CatalogHistory::read_catalogs(const std::function<LogPage(const PageQuery&)
   catalogs_.merge(catalogs);
   for (const CatalogUseEntry& use : uses) {
     if (catalogs_.contains(use.hash)) {
-      uses_[use.time] = use.hash;
+      uses_[use.time] = master_uses_[{use.master, use.time}] = use.hash;
     }
   }
 }
@@ -113,6 +113,15 @@ const AreaCatalog& CatalogHistory::find_fault_catalog(const Window& window, cons
   }
   return find_catalog(window.start,
                       [&](const AreaCatalog& catalog) { return catalog.find_zone(window.zone) != nullptr; });
+}
+
+const AreaCatalog* CatalogHistory::find_master_catalog(NodeId master, Timestamp time) const {
+  const auto next_use = master_uses_.upper_bound({master, time});
+  if (next_use == master_uses_.begin() || std::prev(next_use)->first.first != master) {
+    return nullptr;
+  }
+  const CatalogHash hash = std::prev(next_use)->second;
+  return &decode_cached_catalog(hash, catalogs_.at(hash));
 }
 
 std::vector<std::pair<TickInterval, const AreaCatalog*>> CatalogHistory::list_periods(TickInterval range) const {

@@ -25,6 +25,9 @@ class CatalogHistory {
   /// Returns the catalog for the fault with `window` and the encoded log `entries`.
   const AreaCatalog& find_fault_catalog(const Window& window, const std::set<ByteVector>& entries) const;
 
+  /// Returns the catalog with which `master` ran at `time`, or nullptr if the logs have none from before that time.
+  const AreaCatalog* find_master_catalog(NodeId master, Timestamp time) const;
+
   /// Divides `range` at each change of the catalog in use.
   std::vector<std::pair<TickInterval, const AreaCatalog*>> list_periods(TickInterval range) const;
 
@@ -36,6 +39,7 @@ class CatalogHistory {
   std::map<CatalogHash, ByteVector> catalogs_;
   /// From each time on, a master used that one of `catalogs_`.
   std::map<Timestamp, CatalogHash> uses_;
+  std::map<std::pair<NodeId, Timestamp>, CatalogHash> master_uses_;
 };
 
 /// Returns the settings of `zone` under which a decision with `hash` was made, or nullptr.

@@ -17,7 +17,7 @@ struct FaultHistory {
   /// The number of logs that hold a decision.
   std::size_t decision_copy_count = 0;
   bool is_saved = false;
-  /// The logs have only refusals, and lack the reports of a master that may have held authority.
+  /// The logs have only refusals, and lack the reports of a master that may have tripped or supersede them.
   bool may_lack_decision = false;
   /// Of each log that has one of `entries`. They are of several areas if the zone was moving between them.
   std::set<const AreaCatalog*> source_catalogs;
@@ -28,6 +28,11 @@ struct FaultHistory {
       return source->get_area().id != catalog->get_area().id && is_master(source->get_area(), node);
     });
     return (found == source_catalogs.end() ? catalog : *found)->get_node_name(node);
+  }
+
+  bool is_master_node(NodeId node) const {
+    const auto has_master = [&](const AreaCatalog* source) { return is_master(source->get_area(), node); };
+    return has_master(catalog) || std::ranges::any_of(source_catalogs, has_master);
   }
 
   void add_entries(const FaultHistory& source) {

@@ -33,6 +33,20 @@ struct FaultFacts {
     breaker_sets.emplace(decision.breakers.begin(), decision.breakers.end());
   }
 
+  const TargetResult* find_result(NodeId substation) const {
+    const auto found = results.find(substation);
+    return found == results.end() ? nullptr : &found->second;
+  }
+
+  bool has_acceptance(NodeId substation) const {
+    const TargetResult* result = find_result(substation);
+    return result != nullptr && is_accepted(result->verdict);
+  }
+
+  bool is_proven_late(NodeId substation) const {
+    return !has_acceptance(substation) && (has_anonymous_proof || late_substations.contains(substation));
+  }
+
   std::optional<TargetResult> find_last_acceptance() const {
     std::optional<TargetResult> last;
     for (const auto& [substation, result] : results) {
@@ -47,8 +61,11 @@ struct FaultFacts {
   std::map<NodeId, TargetResult> results;
   /// When each master received the last required frame.
   std::map<NodeId, Timestamp> evidence_times;
-  /// A rejection is no proof, because the substation may have executed another command and lost that entry.
-  bool is_proven_late = false;
+  /// The substations whose logs prove that they did not execute. A rejection is no proof, because the substation may
+  /// have executed another command and lost that entry.
+  std::set<NodeId> late_substations;
+  /// Releases up to 0.7.0 did not record whose log was the proof.
+  bool has_anonymous_proof = false;
 };
 
 FaultFacts::FaultFacts(const FaultHistory& fault) {
@@ -62,7 +79,11 @@ FaultFacts::FaultFacts(const FaultHistory& fault) {
     evidence_times.try_emplace(entry.master, entry.deadline - fault.catalog->get_area().timing.command_deadline);
   }
   for (const OutcomeEntry& entry : fault.get_entries<OutcomeEntry>()) {
-    is_proven_late |= entry.outcome == Outcome::late;
+    if (entry.outcome == Outcome::late && !fault.is_master_node(entry.master)) {
+      late_substations.insert(entry.master);
+    } else if (entry.outcome == Outcome::late) {
+      has_anonymous_proof = true;
+    }
     for (const TargetResult& result : entry.results) {
       add_result(result);
     }
@@ -116,13 +137,17 @@ void add_execution(const FaultHistory& fault, const FaultFacts& facts, OrderedJs
     summary["breakers"].push_back(catalog.get_terminal_name(breaker));
   }
   std::optional<Verdict> inhibition;
+  const std::set<NodeId> targets = find_targets(fault, facts);
+  const bool is_late = std::ranges::any_of(targets, [&](NodeId target) { return facts.is_proven_late(target); });
   Outcome outcome = facts.results.empty() ? Outcome::unconfirmed : Outcome::on_time;
-  for (const NodeId target : find_targets(fault, facts)) {
-    const auto found = facts.results.find(target);
-    const TargetResult* result = found == facts.results.end() ? nullptr : &found->second;
-    if (result == nullptr || get_rank(result->verdict) <= 0) {
-      add_missing_target(fault, target, result, summary);
-      outcome = facts.is_proven_late ? Outcome::late : Outcome::unconfirmed;
+  for (const NodeId target : targets) {
+    const TargetResult* result = facts.find_result(target);
+    if (!facts.has_acceptance(target)) {
+      // A target without a proof may have tripped.
+      if (!is_late || facts.is_proven_late(target)) {
+        add_missing_target(fault, target, result, summary);
+      }
+      outcome = is_late ? Outcome::late : Outcome::unconfirmed;
       continue;
     }
     inhibition = is_inhibited(result->verdict) ? result->verdict : inhibition;

@@ -33,7 +33,7 @@ bool is_pending_refusal(const LogEntry& entry, const LogState& state, Timestamp 
 /// A damaged record is never omitted, so that it fails every query of its time.
 bool is_omitted(const LogRecord& record, const PageQuery& query) {
   return query.zones && !query.zones->contains(record.key.zone) && !record.entry_bytes.empty() &&
-         record.entry_bytes.front() != RefusalEntry::kTypeCode &&
+         record.entry_bytes.front() != RefusalEntry::kTypeCode && record.entry_bytes.front() != EpochEntry::kTypeCode &&
          record.entry_hash == compute_log_hash(record.entry_bytes);
 }
 

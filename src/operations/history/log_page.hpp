@@ -16,7 +16,8 @@ struct PageQuery {
   bool includes_local_entries = false;
   /// Adds every CoverageEntry that is not superseded and the result of read_legacy_coverage(), whatever their time.
   bool includes_coverage = false;
-  /// Of the other zones, only the refusals are included. Releases up to 0.4.0 logged an outage as refusals.
+  /// Of the other zones, only the refusals are included, and so are the epochs. Releases up to 0.4.0 logged an outage
+  /// as refusals.
   std::optional<std::set<ZoneId>> zones;
 };
 

@@ -5,8 +5,8 @@
 #include <unordered_map>
 
 #include "operations/history/decision_record.hpp"
-#include "operations/history/superseded_refusals.hpp"
 #include "operations/history/text_formats.hpp"
+#include "operations/history/unconfirmed_refusals.hpp"
 
 namespace wabp {
 namespace {
@@ -27,13 +27,13 @@ Duration find_max_window_length(const std::vector<HistorySource>& sources) {
   return length;
 }
 
-PageQuery make_context_query(PageQuery query, const FaultGrouper& grouper) {
+PageQuery make_context_query(PageQuery query, const FaultGrouper& grouper, const PeerRefusalFilter& filter) {
   // The ticks outside these limits index entries without a window.
   const auto clamp_tick = [](Tick tick) { return std::clamp(tick, PageQuery{}.first, PageQuery{}.last); };
   if (query.last >= PageQuery{}.first) {
     const TickInterval context = grouper.get_context_range(clamp_tick(query.first), clamp_tick(query.last));
-    query.first = clamp_tick(context.from);
-    query.last = clamp_tick(context.until);
+    query.first = clamp_tick(context.from - filter.get_context_length());
+    query.last = clamp_tick(context.until + filter.get_context_length());
   }
   return query;
 }
@@ -92,7 +92,8 @@ FaultHistory merge_area_windows(std::map<AreaId, FaultHistory> area_windows) {
 MergedHistory::MergedHistory(const std::vector<HistorySource>& sources, const PageQuery& query)
     : query_(query),
       grouper_(find_max_window_length(sources)),
-      context_query_(make_context_query(query, grouper_)),
+      peer_filter_(find_max_window_length(sources)),
+      context_query_(make_context_query(query, grouper_, peer_filter_)),
       row_starts_{query.first, query.last + 1ms},
       has_fixed_start_(query.first > PageQuery{}.first),
       has_fixed_end_(query.last != PageQuery{}.last) {
@@ -114,6 +115,7 @@ MergedHistory::MergedHistory(const std::vector<HistorySource>& sources, const Wi
                                        .order = SortOrder::descending,
                                        .includes_local_entries = true}) {
   has_fixed_start_ = has_fixed_end_ = false;
+  requested_window_ = window;
   const Duration window_length = find_max_window_length(sources);
   row_starts_ = {to_tick(window.start - window_length), to_tick(window.start + window_length + kMaxContinuationTime)};
   for (auto& [id, area] : areas_) {
@@ -419,7 +421,7 @@ std::vector<HistorySource> MergedHistory::get_readable_sources() {
 std::optional<FaultHistory> MergedHistory::read_fault() {
   std::optional<FaultHistory> row;
   do {
-    row = grouper_.read_row([this] { return read_next_window(); });
+    row = grouper_.read_row([this] { return read_filtered_window(); });
     if (!row) {
       return std::nullopt;
     }
@@ -433,12 +435,22 @@ std::optional<FaultHistory> MergedHistory::read_fault() {
     fault.is_saved = fault.decision_copy_count > 1;
   }
   fault.catalog = &get_catalogs(area).find_fault_catalog(fault.window, fault.entries);
-  if (cursors.size() < 2) {
-    const MasterConfig& master = (cursors.empty() ? areas_.at(area).catalog : cursors[0]->source.catalog)->get_master();
-    fault.may_lack_decision =
-        may_lack_peer_decision(fault, areas_.at(area).coverage, get_peer_master(master.area, master.id));
-  }
+  fault.may_lack_decision = is_unconfirmed_refusal(fault, areas_.at(area));
   return fault;
+}
+
+bool MergedHistory::is_unconfirmed_refusal(const FaultHistory& fault, const Area& area) const {
+  const AreaConfig& config = area.catalog->get_area();
+  std::set<NodeId> unread_masters(config.masters.begin(), config.masters.end());
+  std::set<NodeId> stopped_masters;
+  for (const Cursor* cursor : find_intact_cursors(config.id)) {
+    unread_masters.erase(cursor->source.catalog->get_master().id);
+    if (cursor->is_offline) {
+      stopped_masters.insert(cursor->source.catalog->get_master().id);
+    }
+  }
+  return may_lack_decision(fault, area.coverage, unread_masters) ||
+         (area.master_time && may_yet_be_superseded(fault, area.coverage, *area.master_time, stopped_masters));
 }
 
 bool MergedHistory::is_before(const Window& first, const Window& second) const {
@@ -457,6 +469,8 @@ void MergedHistory::load_page(Cursor& cursor, const LogPage& page) {
     const AreaConfig& area = cursor.source.catalog->get_area();
     if (const auto* refusal = std::get_if<RefusalEntry>(&entry); refusal != nullptr && refusal->is_outage()) {
       areas_.at(area.id).coverage.add_outage(refusal->reporter, get_outage_ticks(*refusal, area.timing));
+    } else if (const auto* epoch = std::get_if<EpochEntry>(&entry); epoch != nullptr && is_master(area, epoch->node)) {
+      areas_.at(area.id).coverage.add_term_start(epoch->node, to_tick(epoch->time));
     } else if (const Window* window = get_window(entry)) {
       FaultHistory& fault = faults.try_emplace(*window, FaultHistory{cursor.source.catalog, *window}).first->second;
       fault.entries.insert(page_entry.bytes);
@@ -509,12 +523,28 @@ std::optional<FaultHistory> MergedHistory::merge_next_window() {
 
 std::optional<FaultHistory> MergedHistory::read_next_window() {
   while (std::optional<FaultHistory> window = merge_next_window()) {
-    erase_superseded_refusals(*window, areas_.at(window->catalog->get_area().id).coverage);
+    if (window->window != requested_window_) {
+      erase_superseded_refusals(*window, areas_.at(window->catalog->get_area().id).coverage);
+    }
     if (!window->entries.empty()) {
       return window;
     }
   }
   return std::nullopt;
+}
+
+std::optional<FaultHistory> MergedHistory::read_filtered_window() {
+  const auto is_observed = [this](const FaultHistory& window, const RefusalEntry& entry) {
+    const AreaConfig& area = window.catalog->get_area();
+    // A log that has failed may have given its coverage without the reports.
+    const auto has_failed = [&](const Cursor& cursor) {
+      return cursor.has_failed && cursor.source.catalog->get_area().id == area.id;
+    };
+    return window.window != requested_window_ &&
+           is_observed_by_peer(entry, area, areas_.at(area.id).coverage, get_catalogs(area.id)) &&
+           std::ranges::none_of(cursors_, has_failed);
+  };
+  return peer_filter_.read_window([this] { return read_next_window(); }, is_observed);
 }
 
 std::optional<FaultHistory> find_fault(MergedHistory& history, const Window& window) {

@@ -5,6 +5,7 @@
 
 #include "operations/history/area_coverage.hpp"
 #include "operations/history/fault_grouper.hpp"
+#include "operations/history/superseded_refusals.hpp"
 
 namespace wabp {
 
@@ -118,15 +119,22 @@ class MergedHistory {
   /// Returns each zone that several areas have or had, with the time from which a master first ran with it.
   std::map<ZoneId, Tick> find_moved_zones() const;
   std::vector<AreaGap> find_unrecorded_zones(const Area& area, const std::map<ZoneId, Tick>& moved_zones) const;
+  bool is_unconfirmed_refusal(const FaultHistory& fault, const Area& area) const;
   bool is_before(const Window& first, const Window& second) const;
   void load_page(Cursor& cursor, const LogPage& page);
   /// Returns the union of the cursors' entries for the next window, or nullopt if there is none.
   std::optional<FaultHistory> merge_next_window();
-  /// The same, without superseded refusals.
+  /// The same, without the superseded refusals of substations.
   std::optional<FaultHistory> read_next_window();
+  /// The same, without those of masters either.
+  std::optional<FaultHistory> read_filtered_window();
 
   PageQuery query_;
   FaultGrouper grouper_;
+  PeerRefusalFilter peer_filter_;
+  /// A refusal of this window stays even if it is superseded, so that an id from an event or an earlier answer
+  /// resolves.
+  std::optional<Window> requested_window_;
   /// Also selects the windows outside `query_` that its rows depend on.
   PageQuery context_query_;
   /// The starts of the rows that read_fault() returns.

@@ -18,6 +18,7 @@ class OwnOrderCoverage {
   TickSet find_complete_ticks() const;
   /// Returns when at least one master ran.
   TickSet find_running_ticks() const;
+  bool has_master(NodeId master) const { return masters_.contains(master); }
   /// Returns whether the entries of `master` cover all of `ticks`.
   bool is_running(NodeId master, TickInterval ticks) const;
 

@@ -12,6 +12,15 @@ constexpr Duration kMaxRunGap = 55ms;
 /// An interval ends without records for this long. A tick that is this much older follows a step of the clocks.
 constexpr Duration kMaxIntervalGap = 1s;
 
+/// Returns whether one of `records` of `tick` reports the trip of a fault that has lasted since `explained_tick`.
+bool has_trip_since(Tick tick, ZoneRecords records, Tick explained_tick) {
+  return std::ranges::any_of(records, [&](const TerminalRecord* record) {
+    // A fault's window may start up to a checkpoint interval before the fault.
+    return record->has_flag(TerminalFlag::tripped) &&
+           tick - std::chrono::milliseconds{record->since_age_ms} + kCheckpointInterval > explained_tick;
+  });
+}
+
 }  // namespace
 
 void DifferentialReporter::add_records(const ZoneConfig& zone, Tick tick, ZoneRecords records, Timestamp received_at) {
@@ -34,12 +43,17 @@ void DifferentialReporter::add_records(const ZoneConfig& zone, Tick tick, ZoneRe
     refusal_.reset();
   }
   if (!is_unexplained) {
+    last_explained_tick_ = tick;
     return;
   }
   last_unexplained_tick_ = tick;
   run_start_ = std::min(run_start_, tick);
   if (!interval_start_ && tick >= run_start_ + kReportingDelay) {
     interval_start_ = run_start_;
+    // The peer has decided this fault while this master had no records.
+    if (has_trip_since(tick, records, last_explained_tick_)) {
+      return;
+    }
     detected_at_ = pending_start_ == Tick::max() ? received_at : detected_at_;
     pending_start_ = std::min(pending_start_, run_start_);
   }

@@ -31,6 +31,7 @@ class DifferentialReporter {
   /// The first of the consecutive ticks with an unexplained differential, and the latest such tick.
   Tick run_start_ = Tick::max();
   Tick last_unexplained_tick_;
+  Tick last_explained_tick_;
   /// Set from a run of kReportingDelay until the differential has ended.
   std::optional<Tick> interval_start_;
   /// The start of an interval that nothing has reported yet, and when it was detected.

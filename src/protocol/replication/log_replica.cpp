@@ -58,7 +58,7 @@ void LogReplica::exchange_messages(Timestamp now) {
     const auto inbound = channel_.inbound_messages.pop_message();
     std::visit([&](const auto& message) { on_message(inbound->node, message, now); }, inbound->message);
   }
-  outcome_resolver_.date_incarnations(channel_.inbound_time_bound);
+  outcome_resolver_.date_incarnations(channel_.inbound_time_bound, now);
   for (auto& [source, receiver] : receivers_) {
     receiver.send_due_request(now, channel_.outbound_messages);
   }

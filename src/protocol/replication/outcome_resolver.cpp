@@ -29,20 +29,25 @@ void OutcomeResolver::record_incarnation(NodeId substation, Incarnation incarnat
   }
 }
 
-void OutcomeResolver::date_incarnations(Timestamp time) {
+void OutcomeResolver::date_incarnations(Timestamp time, Timestamp monotonic) {
   if (time == kNever) {
     return;
   }
   last_trusted_time_ = time;
+  clock_offset_ = time - monotonic;
   for (const NodeId substation : std::exchange(undated_sources_, {})) {
     sources_[substation].began_before = time;
+    sources_[substation].clock_offset = clock_offset_;
   }
 }
 
 bool OutcomeResolver::add_outcome(NodeId substation, const OutcomeEntry& outcome) {
   Source& source = sources_[substation];
+  // A forward step since the incarnation was dated shows that the clock may have been behind.
+  const Duration forward_step = std::max(clock_offset_ - source.clock_offset, Duration{});
   // A window that starts in the future is from before a backward clock step, so it may precede the incarnation.
-  if (source.began_before > outcome.window.start || outcome.window.start > last_trusted_time_) {
+  if (source.began_before == kNever || source.began_before + forward_step > outcome.window.start ||
+      outcome.window.start > last_trusted_time_) {
     return false;
   }
   source.outcomes.push_back(outcome);
@@ -59,7 +64,7 @@ std::vector<OutcomeEntry> OutcomeResolver::take_late_outcomes(LogStore& store) {
   std::vector<OutcomeEntry> late_outcomes;
   for (const auto& [substation, outcome] : std::exchange(answered_outcomes_, {})) {
     if (!has_acceptance(store, substation, outcome.window)) {
-      late_outcomes.emplace_back(outcome).outcome = Outcome::late;
+      late_outcomes.push_back({substation, outcome.window, Outcome::late, outcome.results});
     }
   }
   return late_outcomes;

@@ -22,6 +22,7 @@ CoverageIndex::CoverageIndex(const RunAnalysis& analysis, const std::vector<cons
     : analysis_(analysis) {
   std::map<std::pair<AreaId, NodeId>, std::vector<TimeSpan>> spans;
   decltype(spans) master_spans;
+  std::map<std::pair<NodeId, NodeId>, std::vector<TimeSpan>> reporter_spans;
   for (const NodeLog* log : logs) {
     log->for_each_entry([&](const LogEntry& entry, ByteSpan /*bytes*/) {
       if (const auto* coverage = std::get_if<CoverageEntry>(&entry)) {
@@ -29,6 +30,7 @@ CoverageIndex::CoverageIndex(const RunAnalysis& analysis, const std::vector<cons
           spans[{coverage->area, substation}].push_back({from, coverage->until});
           if (substation != coverage->reporter) {
             master_spans[{coverage->area, substation}].push_back({from, coverage->until});
+            reporter_spans[{coverage->reporter, substation}].push_back({from, coverage->until});
           }
         }
       }
@@ -38,13 +40,60 @@ CoverageIndex::CoverageIndex(const RunAnalysis& analysis, const std::vector<cons
     covered_times_[key] = TimeSet(substation_spans);
     master_times_[key] = TimeSet(master_spans[key]);
   }
+  for (const auto& [key, substation_spans] : reporter_spans) {
+    reporter_times_[key] = TimeSet(substation_spans);
+  }
+}
+
+std::vector<const WindowHistory*> CoverageIndex::list_windows(ZoneId zone, TimeSpan span) const {
+  std::vector<const WindowHistory*> windows;
+  std::transform(analysis_.windows.lower_bound({zone, 1, to_tick(span.from)}),
+                 analysis_.windows.upper_bound({zone, 1, to_tick(span.until)}), std::back_inserter(windows),
+                 [](const IndexedWindow& window) { return &window.second; });
+  return windows;
+}
+
+bool CoverageIndex::is_superseded_by_peer(const RefusalEntry& entry) const {
+  const Window& window = entry.refusal.window;
+  const ZoneConfig& zone = analysis_.get_zone(window.zone);
+  const AreaConfig& area = analysis_.get_area(zone.area);
+  if (window.stage != 1 || !is_master(area, entry.reporter)) {
+    return false;
+  }
+  const NodeId peer = get_peer_master(area, entry.reporter);
+  const Duration length = area.timing.window_length + zone.settings.trip_delay;
+  const auto is_covered_by_peer = [&](NodeId member) {
+    const auto covered = reporter_times_.find({peer, member});
+    return covered != reporter_times_.end() &&
+           covered->second.covers({window.start - kMaxBridgedGap, window.start + length});
+  };
+  const auto has_peer_refusal = [&](const WindowHistory* history) {
+    return std::ranges::count(history->refusals, peer, &RefusalEntry::reporter) > 0;
+  };
+  bool has_missed_decision = false;
+  for (const WindowHistory* history : list_windows(zone.id, {window.start - 1s, window.start - 1ms})) {
+    if (!history->decisions.empty()) {
+      has_missed_decision = std::ranges::count(history->decisions, entry.reporter, &LoggedDecision::master) == 0;
+    }
+  }
+  const RefusalReason reason = entry.refusal.reason;
+  const bool has_missed_inception = reason == RefusalReason::before_start || reason == RefusalReason::window_closed ||
+                                    reason == RefusalReason::unexplained_differential;
+  // The coverage of releases up to 0.6.0 lacks kOwnOrdersId, and supersedes no refusal of a master.
+  return (reason == RefusalReason::missing_frames || (has_missed_inception && has_missed_decision)) &&
+         is_covered_by_peer(kOwnOrdersId) &&
+         std::ranges::all_of(zone.terminals, is_covered_by_peer, &ZoneTerminal::substation) &&
+         std::ranges::none_of(list_windows(zone.id, {window.start - length, window.start + length}), has_peer_refusal);
 }
 
 bool CoverageIndex::is_superseded(const RefusalEntry& entry) const {
+  if (entry.refusal.reason != RefusalReason::no_holder) {
+    return is_superseded_by_peer(entry);
+  }
   const Window& window = entry.refusal.window;
   const ZoneConfig& zone = analysis_.get_zone(window.zone);
   const auto covered = master_times_.find({zone.area, entry.reporter});
-  return entry.refusal.reason == RefusalReason::no_holder && covered != master_times_.end() &&
+  return covered != master_times_.end() &&
          covered->second.covers({window.start, window.start + zone.settings.trip_delay +
                                                    analysis_.get_area(zone.area).timing.window_length});
 }

@@ -17,14 +17,21 @@ class CoverageIndex {
   bool extends_past(AreaId area, Timestamp time) const;
   /// Returns whether every substation of the demand's zone is covered throughout it.
   bool is_covered(const Demand& demand) const;
-  /// Returns whether the history omits `entry`, a substation's refusal of a window that the masters cover.
+  /// Returns whether the history omits `entry`, a substation's refusal of a window that the masters cover, or a
+  /// master's refusal for lack of records that its peer had.
   bool is_superseded(const RefusalEntry& entry) const;
 
  private:
+  bool is_superseded_by_peer(const RefusalEntry& entry) const;
+  /// Returns the stage 1 windows of `zone` that start in `span`, including its end.
+  std::vector<const WindowHistory*> list_windows(ZoneId zone, TimeSpan span) const;
+
   const RunAnalysis& analysis_;
   std::map<std::pair<AreaId, NodeId>, TimeSet> covered_times_;
   /// The part of `covered_times_` that masters have logged.
   std::map<std::pair<AreaId, NodeId>, TimeSet> master_times_;
+  /// The same by master and substation.
+  std::map<std::pair<NodeId, NodeId>, TimeSet> reporter_times_;
 };
 
 /// Returns whether no node could report `demand`, so that a gap of `substation` accounts for it.

@@ -256,7 +256,10 @@ TEST_F(HistoryRows, RefusalOfAStandbyIsUnconfirmedWithoutTheHoldersReports) {
   EXPECT_EQ(get_outcome({end_refusal}), "unconfirmed");
   EXPECT_EQ(get_outcome({refusal, end_refusal, make_holder_coverage(Tick{1200ms})}), "refused");
   write_log(primary.runtime.data_directory, {.entries = {make_holder_coverage(Tick{900ms})}});
-  EXPECT_EQ(get_outcome({refusal}), "refused");
+  // A readable log that ends before the fault lacks the reports too, until the substation has been reached.
+  EXPECT_EQ(get_outcome({refusal}), "unconfirmed");
+  EXPECT_EQ(get_outcome({refusal, CoverageEntry{kStandby, {}, Tick{3000ms}, {{kSubstation, Tick{2000ms}}}}}),
+            "refused");
 }
 
 }  // namespace

@@ -21,7 +21,7 @@ class UnconfirmedOutcome : public testing::Test, protected LogCluster {
   bool is_proven_late() {
     run_for(1s);
     return get_entries(kStandby).contains(
-        encode_entry(OutcomeEntry{kPrimary, make_numbered_decision(window_number).window, Outcome::late}));
+        encode_entry(OutcomeEntry{kSubstation, make_numbered_decision(window_number).window, Outcome::late}));
   }
 
   int window_number = 0;
@@ -70,6 +70,16 @@ TEST_F(UnconfirmedOutcome, IsNotLateIfOnlyAnUntrustedClockDatedTheRestart) {
   for (const NodeId master : {kPrimary, kStandby}) {
     get_service(master).set_clock_state(true);
   }
+  close_window();
+  EXPECT_FALSE(is_proven_late());
+}
+
+TEST_F(UnconfirmedOutcome, IsNotLateIfAClockThatWasBehindDatedTheRestart) {
+  window_number += 60'000;
+  run_for(100ms);
+  restart_node(kSubstation);
+  run_for(1s);
+  now += 60s;
   close_window();
   EXPECT_FALSE(is_proven_late());
 }

@@ -1,0 +1,115 @@
+#include "operations/simulated_history/simulated_history.hpp"
+
+namespace wabp {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+std::vector<RefusalEntry> list_logged_refusals(const SimulatedHistory& history) {
+  std::vector<RefusalEntry> refusals;
+  history.get_record().final_logs.back().for_each_entry([&](const LogEntry& entry, ByteSpan /*bytes*/) {
+    if (const auto* refusal = std::get_if<RefusalEntry>(&entry)) {
+      refusals.push_back(*refusal);
+    }
+  });
+  return refusals;
+}
+
+/// The parameter is the master that loses frames.
+class MasterWithoutFrames : public testing::TestWithParam<std::string> {
+ protected:
+  static SimulatedHistory simulate_storm() {
+    return SimulatedHistory(format_scenario(fmt::format(
+        "{{at_ms = 300, action = 'storm', count = 20, duration_ms = 1500}}, {{at_ms = 300, action = 'cut', "
+        "target = 'random_substations:2', peer = 'area0-{}', duration_ms = 200, repeat = 5, every_ms = 300}}",
+        GetParam())));
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Storm, MasterWithoutFrames, testing::Values("primary", "standby"),
+                         [](const auto& test) { return test.param; });
+
+TEST_P(MasterWithoutFrames, AddsNoRowOfAZoneThatItsPeerObserved) {
+  const SimulatedHistory history = simulate_storm();
+  EXPECT_THAT(history.get_report().violations, IsEmpty());
+  EXPECT_GT(list_logged_refusals(history).size(), 20);
+  EXPECT_EQ(history.get_report().healthy_refusal_count, 0);
+  for (const SortOrder order : {SortOrder::ascending, SortOrder::descending}) {
+    EXPECT_THAT(list_outcomes(list_rows(history.get_sources(), {.order = order})),
+                testing::AllOf(testing::SizeIs(20), testing::Each("on_time")));
+  }
+}
+
+TEST_P(MasterWithoutFrames, IdOfASupersededRefusalResolves) {
+  const SimulatedHistory history = simulate_storm();
+  const Window window = list_logged_refusals(history).at(0).refusal.window;
+  EXPECT_TRUE(search_fault([&](auto /*zone*/) { return history.get_sources(); }, window).fault.has_value());
+}
+
+TEST(SupersededRefusal, StandsIfEachMasterLackedAnotherEnd) {
+  const std::string fault = "{at_ms = 1000, action = 'fault', type = 'abc', local_clear_ms = 60}";
+  const SimulatedHistory undisturbed(format_scenario(fault));
+  const OrderedJson ends = undisturbed.list_fault_rows().at(0)["executed_substations"];
+  const SimulatedHistory history(format_scenario(
+      fault + fmt::format(", {{at_ms = 800, action = 'cut', target = {}, peer = 'area0-primary', duration_ms = 600}}"
+                          ", {{at_ms = 800, action = 'cut', target = {}, peer = 'area0-standby', duration_ms = 600}}",
+                          ends.at(0).dump(), ends.at(1).dump())));
+  EXPECT_THAT(history.get_report().violations, IsEmpty());
+  EXPECT_THAT(list_outcomes(history.list_fault_rows()), testing::Contains("refused"));
+}
+
+TEST(SupersededRefusal, StandsIfBothMastersCoverAGapThatHidTheFault) {
+  // The masters' coverage bridges so short a gap.
+  const SimulatedHistory history(
+      format_scenario("{at_ms = 1000, action = 'fault', name = 'f', type = 'abc', local_clear_ms = 25},"
+                      "{at_ms = 995, action = 'impair', target = 'terminal:f', extra_delay_ms = 100, one_way = true, "
+                      "duration_ms = 45}"));
+  EXPECT_THAT(history.get_report().violations, IsEmpty());
+  EXPECT_THAT(history.list_fault_rows(), testing::Not(IsEmpty()));
+}
+
+TEST(SupersededRefusal, StandsIfThePeerWasDown) {
+  const SimulatedHistory history(format_scenario(
+      "{at_ms = 200, action = 'kill', target = 'area0-primary'}, {at_ms = 1000, action = 'fault', name = 'f', "
+      "local_clear_ms = 60}, {at_ms = 800, action = 'cut', target = 'terminal:f'}"));
+  EXPECT_THAT(list_outcomes(history.list_fault_rows()),
+              testing::AllOf(testing::Not(IsEmpty()), testing::Each("refused")));
+}
+
+TEST(SupersededRefusal, IsUnconfirmedUntilThePeerCanHaveLoggedItsCoverage) {
+  const SimulatedHistory history(format_scenario(
+      "{at_ms = 1000, action = 'fault', name = 'f', local_clear_ms = 60}, {at_ms = 200, action = 'kill', "
+      "target = 'area0-standby'}, {at_ms = 800, action = 'cut', target = 'terminal:f'}"));
+  const auto query_primary_at = [&](Duration time) {
+    HistorySource source = history.get_sources().front();
+    source.query_progress = [&] {
+      return MasterProgress{true, to_tick(history.get_record().description->started_at + time)};
+    };
+    return list_outcomes(history.list_fault_rows({source})).at(0);
+  };
+  EXPECT_EQ(query_primary_at(1500ms), "unconfirmed");
+  EXPECT_EQ(query_primary_at(2700ms), "refused");
+}
+
+class ReturningStandby : public testing::TestWithParam<std::tuple<std::string, bool>> {};
+
+INSTANTIATE_TEST_SUITE_P(StuckBreaker, ReturningStandby,
+                         testing::Combine(testing::Values("line", "bus", "transformer"), testing::Bool()));
+
+TEST_P(ReturningStandby, AddsNoRowToTheFaultThatItsPeerTripped) {
+  const auto& [element, is_restart] = GetParam();
+  const SimulatedHistory history(format_scenario(
+      fmt::format("{{at_ms = 1000, action = 'fault', element = '{}', type = 'abc', stuck_breaker = true}},", element) +
+      (is_restart ? "{at_ms = 700, action = 'kill', target = 'area0-standby'},"
+                    "{at_ms = 1150, action = 'restart', target = 'area0-standby'}"
+                  : "{at_ms = 700, action = 'cut', target = 'area0-standby', duration_ms = 450}")));
+  EXPECT_THAT(history.get_report().violations, IsEmpty());
+  EXPECT_THAT(list_outcomes(history.list_fault_rows()), ElementsAre("on_time"));
+  for (const RefusalEntry& entry : list_logged_refusals(history)) {
+    EXPECT_NE(entry.refusal.reason, RefusalReason::unexplained_differential);
+  }
+}
+
+}  // namespace
+}  // namespace wabp
