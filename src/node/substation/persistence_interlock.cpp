@@ -1,5 +1,8 @@
 #include "node/substation/persistence_interlock.hpp"
 
+#include <numbers>
+
+#include "common/core/terminal_ratings.hpp"
 #include "protection/rule/persistence.hpp"
 
 namespace wabp {
@@ -37,6 +40,8 @@ PersistenceInterlock::PersistenceInterlock(const SubstationConfig& config) {
       if (terminal != config.terminals.end()) {
         member.terminal_index = terminal - config.terminals.begin();
         member.bus_index = std::ranges::find(config.buses, terminal->bus, &BusConfig::id) - config.buses.begin();
+        member.rated_peak_pu =
+            std::numbers::sqrt2 * derive_thresholds_pu(*terminal, config.buses[member.bus_index].base_kv).rating;
       }
     }
   }
@@ -53,7 +58,9 @@ PersistenceInterlock::BusZoneSample PersistenceInterlock::measure_bus(const Zone
                                                                       const StationMonitor& monitor) {
   BusZoneSample sample{measurement.tick};
   PhaseSamples increment_sums{};
-  for (const auto& [terminal, index, bus_index] : zone.members) {
+  // For the positive and the negative increments: whether one of those CTs has exceeded its rating.
+  std::array<std::array<bool, 2>, kPhaseCount> exceeds_rating{};
+  for (const auto& [terminal, index, bus_index, rated_peak_pu] : zone.members) {
     if (!index || records[*index].is_unmeasured()) {
       return {};
     }
@@ -73,12 +80,20 @@ PersistenceInterlock::BusZoneSample PersistenceInterlock::measure_bus(const Zone
       const double increment_pu = std::array{0.0, core.increment[phase]}[do_cores_agree ? 1 : 0];
       values.through_increment += std::abs(increment_pu);
       increment_sums[phase] += increment_pu;
+      exceeds_rating[phase][increment_pu < 0 ? 1 : 0] |=
+          std::max(std::abs(core.samples[phase]), std::abs(core.samples[phase] - increment_pu)) > rated_peak_pu;
     }
   }
   for (std::size_t phase = 0; phase < kPhaseCount; ++phase) {
     PhaseSample& values = sample.phases[phase];
     values.differential = std::abs(values.differential);
     values.through_increment = (values.through_increment - std::abs(increment_sums[phase])) / 2;
+    // The smaller side is the one that does not feed the differential. A load that a voltage dip reduces is such a
+    // side.
+    const bool is_balanced = std::abs(increment_sums[phase]) < values.through_increment;
+    const std::size_t smaller_side = increment_sums[phase] > 0 ? 1 : 0;
+    values.may_saturate =
+        exceeds_rating[phase][smaller_side] || (is_balanced && exceeds_rating[phase][1 - smaller_side]);
   }
   return sample;
 }
@@ -105,8 +120,8 @@ int PersistenceInterlock::count_active_ticks(const Zone& zone, std::size_t phase
   double through_peak_pu = 0;
   for (Tick tick = first_tick; tick <= last_tick_; tick += 1ms) {
     const BusZoneSample& sample = zone.get_sample(tick);
-    const auto [differential, largest_current, through_increment] = sample.phases[phase];
-    through_peak_pu = std::max(through_peak_pu, through_increment);
+    const auto [differential, largest_current, through_increment, may_saturate] = sample.phases[phase];
+    through_peak_pu = std::max(through_peak_pu, may_saturate ? through_increment : 0);
     const bool may_be_error = through_increment < kCollapsedThroughRatio * through_peak_pu &&
                               differential < kMaxThroughGrowth * through_peak_pu;
     const bool is_saturated =

@@ -34,6 +34,8 @@ class PersistenceInterlock {
     double largest_current = 0;
     /// The part of the currents' increments that passes through the bus section.
     double through_increment = 0;
+    /// Whether `through_increment` passes a CT that is above its rating, or was a cycle earlier.
+    bool may_saturate = false;
   };
   struct BusZoneSample {
     Tick tick = Tick::min();
@@ -47,6 +49,7 @@ class PersistenceInterlock {
     /// In SubstationConfig::terminals and ::buses, unless the terminal is in another substation.
     std::optional<std::size_t> terminal_index{};
     std::size_t bus_index = 0;
+    double rated_peak_pu = 0;
   };
   struct Zone {
     ZoneId id{};

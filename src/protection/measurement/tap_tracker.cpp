@@ -22,6 +22,8 @@ constexpr double kVoltageFactorTolerance = 0.06;
 constexpr double kTapErrorMargin = 1.25;
 /// No tap moves in so few ticks, so a current reversal or a short gap in the readings leaves the factor verified.
 constexpr int kMaxUnobservedTickCount = 100;
+/// Longer than the phasor filter, in which a fault's voltages pass through ratios that are no tap's.
+constexpr int kTransientTickCount = 25;
 /// A lower through current says nothing about the factor.
 constexpr double kMinVerifyingCurrentPu = 0.1;
 /// Of the through current: the range of an ordinary tap changer.
@@ -203,19 +205,23 @@ bool TapTracker::update_factor(const WindingPhasors& first, const WindingPhasors
     const Phasor drop = second.voltage + first.voltage * std::conj(first.current / second.current);
     impedance_factor = std::clamp((drop / second.current).real(), 1 / kMaxImpedanceFactor, kMaxImpedanceFactor);
   }
-  voltage_factor_ = first.voltage / (second.voltage - impedance_factor * second.current);
+  const Phasor measured_factor = first.voltage / (second.voltage - impedance_factor * second.current);
   const auto compute_mismatch = [&](Phasor factor) {
     return get_magnitude(std::conj(factor) * first.current + second.current);
   };
+  const double tolerance_pu = kTapTolerancePu + kTapToleranceRatio * through_pu;
   const auto fits_better = [&](Phasor factor, Phasor other) {
-    return compute_mismatch(other) >
-           std::max(2 * compute_mismatch(factor), kTapTolerancePu + kTapToleranceRatio * through_pu);
+    return compute_mismatch(other) > std::max(2 * compute_mismatch(factor), tolerance_pu);
   };
+  const bool is_explained = compute_mismatch(measured_factor) <= tolerance_pu;
+  unexplained_tick_count_ = is_explained ? 0 : std::min(unexplained_tick_count_, kTransientTickCount) + 1;
   const double unbalance_pu = get_magnitude(factor_ * first.negative_current + second.negative_current);
-  if (fits_better(voltage_factor_, factor_) && unbalance_pu < kMaxTapUnbalanceRatio * compute_mismatch(factor_)) {
-    factor_ = voltage_factor_;
-  } else if (fits_better(factor_, voltage_factor_)) {
+  if (fits_better(measured_factor, factor_) && unbalance_pu < kMaxTapUnbalanceRatio * compute_mismatch(factor_)) {
+    factor_ = voltage_factor_ = measured_factor;
+  } else if (fits_better(factor_, measured_factor)) {
     voltage_factor_ = factor_;
+  } else if (!is_verified_ || unexplained_tick_count_ == 0 || unexplained_tick_count_ > kTransientTickCount) {
+    voltage_factor_ = measured_factor;
   }
   return true;
 }

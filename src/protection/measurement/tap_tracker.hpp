@@ -77,6 +77,8 @@ class TapTracker {
   bool may_be_half_turn_ = false;
   /// Consecutive ticks with neither usable voltages nor a through current.
   int unobserved_tick_count_ = 0;
+  /// Consecutive ticks with usable voltages whose ratio left a differential current.
+  int unexplained_tick_count_ = 0;
 };
 
 std::vector<TapTracker> make_tap_trackers(const SubstationConfig& config);

@@ -1,0 +1,34 @@
+# Bolted faults of loaded transformers and buses were missed
+
+**Found by** an independent tester (a model).
+
+**Symptom.** With nothing failed, 47 of 240 transformer faults of three public grids were refused as `contradictory_evidence`. At a bus with 200 MW of load, the interlock withheld 10 of 34 faults, which release 0.6.0 had tripped.
+
+**Causes.**
+
+- In a fault's first ticks the voltage phasors are still over 0.8 pu, so the tap tracker took their ratio for the tap. It then froze that value for the rest of the fault, and bounded the error of a tap that could be anywhere.
+- The voltage dip reduces a load's current. The interlock took that change for a through current, and each of its zero crossings for a CT's collapse.
+
+**Fixes.**
+
+- A ratio of the voltages that leaves a differential current counts only once that has lasted 25 ticks, longer than the phasor filter. Freezing it was rejected: inrush or a failed CT can last while the tap moves.
+  **Wrong guess:** my first version limited its slew to that of a tap changer. With a VT gain of 0.85 and a phase shifter that moved 60 degrees, the bound then lagged, and `UnmeasuredTapTest` tripped a healthy transformer.
+- A through current counts only if it passes a CT that is above its rating, or was a cycle earlier. CTs are linear below it, which is a stated condition. Ignoring each terminal under its rating was rejected, because many small infeeds can feed one saturating CT.
+
+**Result.**
+
+| | 0.7.0 | Now |
+|---|---|---|
+| `case14`, `case39` and RTS-GMLC: transformer faults missed | 47 of 240 | 0 |
+| Five grids with a fresh seed: lines; buses; transformers | | 0 of 287; 0 of 288; 2 of 240 |
+| The loaded bus | 10 of 34 | 0 |
+| 500 pulses before, during and at the onset of external faults: healthy trips | | 0 |
+| 1,350 transient cases (seed 98001): tripped; withheld; healthy trips; median to the signal | 993; 2; 0; 13.7 ms | The same, with the first version of the tap's fix |
+
+**Still open.**
+
+- On a weak grid at 94% of the CTs' rating, the interlock withholds 1 of 17 two-phase faults of the bus, and 3 of 17 of its line from waveforms; 1 of the line's at 70%. The fault's current is under three times the load there.
+  The line's bound for saturation counts the load's change as a through current (read, not confirmed). `BoltedFault.BetweenTwoPhasesTripsAtFullLoadOfAWeakGrid` is expected to fail.
+- The two transformer misses above are one fault of a 4 MVA unit: 0.57 pu against a threshold of 0.59, most of it the error bound. `BoltedFault.OfATransformerOfAFewMvaTrips` is expected to fail.
+
+**Tests.** `BoltedFault.{OfALoadedStepUpTransformerTrips, OfALoadedBusTrips}`.
