@@ -41,11 +41,31 @@ bool is_continued_by(const FaultHistory& refused, const FaultHistory& decided) {
          });
 }
 
+/// True if `earlier` reports the end of a fault, and the same master has decided or refused another in `later`. A
+/// master reports each episode of a zone with a trip delay once.
+bool is_separate_episode(const FaultHistory& earlier, const FaultHistory& later) {
+  const ZoneConfig* zone = earlier.catalog->find_zone(earlier.window.zone);
+  const bool is_double_busbar = zone != nullptr && zone->busbar_breakers && zone->settings.trip_delay > 0ms;
+  const auto is_followed = [&](const RefusalEntry& entry) {
+    const bool has_decision =
+        std::ranges::count(later.get_entries<DecisionEntry>(), entry.reporter, &DecisionEntry::master) > 0;
+    if (entry.refusal.reason != RefusalReason::cleared_by_main) {
+      return is_double_busbar && has_decision && entry.refusal.reason == RefusalReason::contradictory_evidence;
+    }
+    return has_decision ||
+           std::ranges::count(later.get_entries<RefusalEntry>(), entry.reporter, &RefusalEntry::reporter) > 0 ||
+           (later.decision_copy_count > 0 && get_start_distance(earlier, later) > kCheckpointInterval);
+  };
+  return earlier.window.start < later.window.start &&
+         std::ranges::any_of(earlier.get_entries<RefusalEntry>(), is_followed);
+}
+
 /// Returns the nearest decision of the fault that `refused` reports, or nullptr. A refusal has only a candidate start.
 const FaultHistory* find_overriding_decision(const FaultHistory& refused, const WindowList& zone_windows) {
   const FaultHistory* nearest = nullptr;
   for (const FaultHistory* other : zone_windows) {
-    if (!are_overlapping(refused, *other) && !is_continued_by(refused, *other)) {
+    if ((!are_overlapping(refused, *other) && !is_continued_by(refused, *other)) ||
+        (other->decision_copy_count > 0 && is_separate_episode(refused, *other))) {
       continue;
     }
     if (other->decision_copy_count > 0) {
@@ -76,6 +96,8 @@ void group_zone_windows(const WindowList& zone_windows, RowMembers& rows) {
         series_start = current->window.start;
         row = current;
       } else if (!are_overlapping(*row, *current) ||
+                 std::ranges::any_of(
+                     rows[row], [&](const FaultHistory* member) { return is_separate_episode(*member, *current); }) ||
                  (row->window.start < interval_start && series_start < interval_start - GroupingInterval{1})) {
         row = current;
       }

@@ -41,6 +41,14 @@ bool has_lost_failure_timer(const TerminalRecord& previous, const TerminalRecord
          (has_current(record) || record.is_unmeasured());
 }
 
+/// Returns whether the `records` that the peer has forwarded are of a decision of `zone`, and not of a zone beside it.
+bool is_evidence_of(const ZoneConfig& zone, std::span<const TaggedRecord> records) {
+  return std::ranges::all_of(records, [&](const TaggedRecord& tagged) {
+    return !tagged.record.has_flag(TerminalFlag::breaker_failed) &&
+           std::ranges::count(zone.terminals, tagged.record.terminal, &ZoneTerminal::terminal) > 0;
+  });
+}
+
 }  // namespace
 
 bool is_plausible_tick(Tick tick, Timestamp received_at) {
@@ -110,7 +118,7 @@ void DecisionEngine::add_zone(const ZoneConfig& zone, const WindowTracker& track
   const std::span<const std::uint32_t> selected_zones(selected_zones_.data(), selected_count_);
   for (const std::uint32_t zone_index : selected_zones) {
     activities_[zone_index].is_selected = false;
-    update_zone(zone_index, tick, received_at);
+    update_zone(zone_index, tick, received_at, !source && is_evidence_of(zones_[zone_index].config, records));
   }
 }
 
@@ -198,7 +206,7 @@ void DecisionEngine::select_zone(std::uint32_t zone_index, bool is_picked_up, Ti
   activity.is_selected |= is_active;
 }
 
-void DecisionEngine::update_zone(std::uint32_t zone_index, Tick tick, Timestamp received_at) {
+void DecisionEngine::update_zone(std::uint32_t zone_index, Tick tick, Timestamp received_at, bool is_forwarded) {
   Zone& zone = zones_[zone_index];
   const auto records = find_zone_records(zone, tick);
   // The records of different substations may be evaluated in another order than they arrived in.
@@ -210,7 +218,7 @@ void DecisionEngine::update_zone(std::uint32_t zone_index, Tick tick, Timestamp 
   }
   // A zone that is switched off, or has a failed VT, is evaluated for as long as that lasts.
   last_disturbance_tick_ = std::max(last_disturbance_tick_, std::min(tick, to_tick(last_pickup_tick_ + kMaxTickAge)));
-  const std::optional<Window> window = zone.tracker.on_records(tick, as_span(records), received_at);
+  const std::optional<Window> window = zone.tracker.on_records(tick, as_span(records), received_at, is_forwarded);
   last_fault_tick_ = std::max(last_fault_tick_, zone.tracker.get_last_fault_tick());
   activities_[zone_index].may_trip_soon = zone.tracker.may_trip_soon();
   if (window && collect_evidence(zone, tick, evidence_)) {
@@ -332,7 +340,8 @@ void DecisionEngine::discard_future_state(Timestamp now) {
     Zone& zone = zones_[zone_index];
     // During a backlog `now` can precede a window that was just decided, and a new tracker would decide it again.
     const bool has_just_decided = zone.decided_at >= now && zone.decided_at <= limit;
-    if (zone.newest_tick > limit && !zone.tracker.has_candidate() && !has_just_decided) {
+    if (zone.newest_tick > limit && !zone.tracker.has_candidate() &&
+        zone.tracker.get_clearance_start() == Tick::max() && !has_just_decided) {
       std::construct_at(&zone.tracker, zone.config, timing_, now, horizon_);
       zone.newest_tick = activities_[zone_index].active_until = tick;
       track_zone(zone_index, tick);
@@ -360,12 +369,15 @@ void DecisionEngine::on_timer(Timestamp drained_until, bool is_clock_good) {
         horizon_.may_refuse(tracker.get_candidate_window())) {
       const auto unverified_cts = tracker.get_unverified_cts();
       const Tick last_tick = tracker.get_candidate_last_tick();
-      const Refusal refusal = tracker.take_refusal(drained_until);
+      const Refusal refusal = blame_silent_substations(zone, tracker.take_refusal(drained_until));
       listener_.on_refusal(refusal);
       add_bus_candidates(zone, refusal, unverified_cts);
       if (!is_unobservable(zone, drained_until)) {
         add_unobservable_candidates(refusal, last_tick, drained_until);
       }
+    }
+    if (const std::optional<Refusal> clearance = tracker.take_due_clearance(drained_until, are_ticks_comparable)) {
+      listener_.on_refusal(*clearance);
     }
     if (const auto refusal = zone.reporter.take_due_refusal(zone.config, timing_, tracker, drained_until)) {
       listener_.on_refusal(*refusal);
@@ -380,11 +392,25 @@ void DecisionEngine::on_timer(Timestamp drained_until, bool is_clock_good) {
   }
 }
 
+Refusal DecisionEngine::blame_silent_substations(const Zone& zone, const Refusal& refusal) const {
+  const std::chrono::milliseconds delay = get_trip_delay(zone.config.settings);
+  if (delay == 0ms || !has_differential_current(refusal.reason)) {
+    return refusal;
+  }
+  Refusal missing{refusal.window, RefusalReason::missing_frames};
+  for (const std::uint32_t index : zone.terminal_indexes) {
+    if (store_.get_newest_tick(index) < refusal.window.start + delay + kMaxCompleteTickGap) {
+      add_substation(missing.substations, store_.get_substation(index));
+    }
+  }
+  return missing.substations.empty() ? refusal : missing;
+}
+
 Tick DecisionEngine::get_earliest_pending_start() const {
   Tick start = Tick::max();
   for (const std::uint32_t zone_index : pending_zones_) {
     const Zone& zone = zones_[zone_index];
-    start = std::min({start, zone.reporter.get_pending_start(),
+    start = std::min({start, zone.reporter.get_pending_start(), zone.tracker.get_clearance_start(),
                       zone.tracker.has_candidate() ? zone.tracker.get_candidate_window().start : start});
   }
   return start;

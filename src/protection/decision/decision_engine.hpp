@@ -154,7 +154,10 @@ class DecisionEngine {
     /// The receive time of the evidence of the latest decision.
     Timestamp decided_at{};
 
-    bool may_be_refused() const { return tracker.has_candidate() || reporter.get_pending_start() != Tick::max(); }
+    bool may_be_refused() const {
+      return tracker.has_candidate() || tracker.get_clearance_start() != Tick::max() ||
+             reporter.get_pending_start() != Tick::max();
+    }
   };
 
   /// A terminal is in at most one zone of each kind. The index of no zone is the zone count.
@@ -180,7 +183,7 @@ class DecisionEngine {
                   Timestamp received_at);
   void select_zones(std::uint32_t terminal_index, const TerminalRecord& record, Tick tick);
   void select_zone(std::uint32_t zone_index, bool is_picked_up, Tick tick);
-  void update_zone(std::uint32_t zone_index, Tick tick, Timestamp received_at);
+  void update_zone(std::uint32_t zone_index, Tick tick, Timestamp received_at, bool is_forwarded);
   /// Returns when all records had arrived of `tick`, or of a skipped tick that may trip `window` too.
   Timestamp find_evidence_time(const Zone& zone, const Window& window, Tick tick) const;
   /// Returns whether the records of `tick` trip `zone`, or nullopt if a skipped one was not kept.
@@ -197,6 +200,8 @@ class DecisionEngine {
   /// Keeps evaluating a zone that is not idle at `tick`, and supervises its candidate.
   void track_zone(std::uint32_t zone_index, Tick tick);
   void track_candidate(std::uint32_t zone_index);
+  /// Returns `refusal`, or one for missing frames if records have ceased before the trip delay could run out.
+  Refusal blame_silent_substations(const Zone& zone, const Refusal& refusal) const;
   /// Restarts the trackers that saw ticks ahead of a trusted clock, each once its candidate has been refused.
   void discard_future_state(Timestamp now);
   bool is_closed_only_elsewhere(const Zone& zone, NodeId substation) const;

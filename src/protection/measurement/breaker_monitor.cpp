@@ -48,6 +48,10 @@ constexpr double kMinFaultLoopCosine = 0.57;
 constexpr double kMinLonePoleDetectorMultiple = 4;
 /// A reignition at a current zero, or a saturated CT, gives a shorter pause of a pole's tick current.
 constexpr Duration kMinFlashoverPause = 10ms;
+/// A saturated CT or a restriking arc conducts in every cycle.
+constexpr Duration kMinOpenPolePause = 18ms;
+/// A longer dead time holds a checkpoint without current.
+constexpr Duration kMaxUnrecordedDeadTime = kFilterSettlingTime + kCheckpointInterval + 12ms;
 /// A trip that no reclosure follows is forgotten this long after the breaker-failure timeout.
 constexpr Duration kTripRetention = 380ms;
 
@@ -173,6 +177,7 @@ bool BreakerMonitor::on_sample(Tick tick, const TerminalMeasurement& measurement
   if (is_closed() && !was_closed) {
     steady_from_ = tick + kSettlingTime;
   }
+  const bool has_ended_dead_time = detect_fast_reclosure(tick, measurement, conditions);
   update_poles(tick, measurement, conditions.load_pu);
   if (timer_ && !update_timer(tick, measurement, currents, conditions)) {
     timer_.reset();
@@ -181,7 +186,31 @@ bool BreakerMonitor::on_sample(Tick tick, const TerminalMeasurement& measurement
       discard_trip();
     }
   }
-  return has_element_reclosed;
+  return has_element_reclosed || has_ended_dead_time;
+}
+
+bool BreakerMonitor::detect_fast_reclosure(Tick tick, const TerminalMeasurement& measurement,
+                                           const BreakerConditions& conditions) {
+  const double max_load_pu =
+      kMaxLoadRatio * conditions.load_pu + kMinLonePoleDetectorMultiple * thresholds_pu_.detector;
+  PhaseSet overcurrent_poles;
+  for (std::size_t pole = 0; pole < overcurrent_poles.size(); ++pole) {
+    overcurrent_poles[pole] = std::norm(measurement.tick_current[pole]) > max_load_pu * max_load_pu;
+  }
+  const bool is_recent = tick <= last_overcurrent_tick_ + kMaxUnrecordedDeadTime && !window_start_;
+  if (overcurrent_poles.any() || !is_recent) {
+    last_overcurrent_tick_ = overcurrent_poles.any() ? tick : last_overcurrent_tick_;
+    return (std::exchange(dead_time_poles_, {}) & overcurrent_poles).any() && is_recent;
+  }
+  for (std::size_t pole = 0; pole < dead_time_poles_.size(); ++pole) {
+    const Duration pause = tick - std::max(last_current_ticks_[pole], last_overcurrent_tick_);
+    // A fault that another has masked leaves the pole without voltage.
+    const bool has_voltage = conditions.voltage && get_magnitude((*conditions.voltage)[pole]) > kMaxMaskingVoltagePu;
+    const bool is_open = is_position_closed_ ? has_voltage && pause >= kMinOpenPolePause : pause >= kMinFlashoverPause;
+    dead_time_poles_[pole] =
+        dead_time_poles_[pole] || (is_open && recent_peak_norms_[pole] > max_load_pu * max_load_pu);
+  }
+  return false;
 }
 
 bool BreakerMonitor::detect_reclosure(Tick tick, bool is_position_closed, const PoleCurrents& currents) {

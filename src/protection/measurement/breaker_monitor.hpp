@@ -45,7 +45,8 @@ class BreakerMonitor {
   bool on_external_trip(std::optional<Tick> window_start, Tick tick, TripPhases phases, const ExternalTrip& trip);
   /// Stops the breaker-failure timer and discards the tripped window.
   void discard_trip();
-  /// Returns whether the breaker has just closed again, or flashed over, after a trip of its own element.
+  /// Returns whether the breaker has just closed again, or flashed over, after a trip of its own element, or has
+  /// ended a short dead time after any relay's trip.
   bool on_sample(Tick tick, const TerminalMeasurement& measurement, const BreakerConditions& conditions);
 
   /// Returns whether the position is closed, or a pole that had interrupted conducts again.
@@ -136,6 +137,9 @@ class BreakerMonitor {
   PoleCurrents classify_currents(const TerminalMeasurement& measurement);
   /// Returns whether the breaker has closed again after an interruption that its position confirmed.
   bool detect_reclosure(Tick tick, bool is_position_closed, const PoleCurrents& currents);
+  /// Returns whether a pole conducts again after a dead time that may hold no checkpoint. Call it before
+  /// update_poles().
+  bool detect_fast_reclosure(Tick tick, const TerminalMeasurement& measurement, const BreakerConditions& conditions);
   /// Returns whether `pole` of `reading` exceeds the detector, and is not the subsidence current of a saturated CT.
   bool is_alternating(const CoreMeasurement& reading, std::size_t pole) const;
   /// Returns the poles of `reading` whose alternating current still flows, and updates `last_flow_ticks`.
@@ -183,6 +187,8 @@ class BreakerMonitor {
   Timestamp tripped_at_;
   Tick last_closed_tick_;
   Tick steady_from_;
+  /// The last tick at which a pole's own current was too high for load.
+  Tick last_overcurrent_tick_;
   Tick conducting_from_;
   /// For each pole, the last tick whose own current exceeded the detector.
   std::array<Tick, 3> last_current_ticks_{};
@@ -199,6 +205,8 @@ class BreakerMonitor {
   /// For each pole, the largest current since the timer started.
   std::array<double, 3> peak_currents_pu_{};
   PhaseSet open_poles_;
+  /// The poles whose overcurrent has paused for so long, and in such conditions, that they must have opened.
+  PhaseSet dead_time_poles_;
   /// A command has tripped the breaker for `window_start_`.
   bool is_window_executed_ = false;
   bool is_position_closed_ = true;

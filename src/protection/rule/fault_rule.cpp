@@ -5,6 +5,7 @@
 #include "protection/rule/alignment.hpp"
 #include "protection/rule/breaker_selection.hpp"
 #include "protection/rule/end_fault.hpp"
+#include "protection/rule/faulted_phases.hpp"
 #include "protection/rule/one_core/ct_error_check.hpp"
 #include "protection/rule/persistence.hpp"
 #include "protection/rule/remote_tap.hpp"
@@ -211,7 +212,26 @@ class ZoneEvaluation {
              .exceeds_characteristic(kDropoutPercent)) {
       return CheckpointState::marginal;
     }
+    if (settings_.trip_delay > 0ms && was_interrupted_after(index, find_dominant_phases(differential.get_values()))) {
+      return CheckpointState::healthy;
+    }
     return differential.exceeds_threshold(kOperatePercent) ? CheckpointState::faulted : CheckpointState::unknown;
+  }
+
+  /// Returns whether no end has current in `phases` at the present tick, or at a healthy checkpoint after that of
+  /// `index`. A fault's current would take the resolution of the other phases.
+  bool was_interrupted_after(std::size_t index, unsigned phases) const {
+    bool is_interrupted = (phases & ~find_open_phases(records_)) == 0;
+    while (!is_interrupted && index-- > 0) {
+      const auto is_open = [&](const TerminalRecord* record) {
+        const Checkpoint& checkpoint = record->checkpoints[index];
+        return checkpoint.is_usable() && (phases & ~find_currentless_phases(checkpoint.currents)) == 0;
+      };
+      is_interrupted =
+          std::ranges::all_of(records_, is_open) &&
+          !make_checkpoint_differential(settings_, records_, index).exceeds_characteristic(kDropoutPercent);
+    }
+    return is_interrupted;
   }
 
   /// Returns whether kDeadTimeCheckpointCount checkpoints in a row after that of `index` are healthy.

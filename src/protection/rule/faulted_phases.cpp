@@ -1,6 +1,5 @@
 #include "protection/rule/faulted_phases.hpp"
 
-#include "protection/rule/differential.hpp"
 #include "protection/rule/fault_rule.hpp"
 
 namespace wabp {
@@ -24,6 +23,29 @@ bool may_be_faulted(const ZoneSettings& settings, ZoneRecords records, const Dif
 
 }  // namespace
 
+std::int64_t find_largest_phase_current(std::span<const DifferentialValues> values) {
+  return std::max({values[0].operate_milli_pu, values[1].operate_milli_pu, values[2].operate_milli_pu});
+}
+
+unsigned find_dominant_phases(std::span<const DifferentialValues> values) {
+  const std::int64_t largest_milli_pu = find_largest_phase_current(values);
+  unsigned phases = 0;
+  for (std::size_t phase = 0; phase < kPhaseCount; ++phase) {
+    if (values[phase].operate_milli_pu > std::min(values[phase].threshold_milli_pu, largest_milli_pu / 2)) {
+      phases |= 1U << phase;
+    }
+  }
+  return phases;
+}
+
+unsigned find_open_phases(ZoneRecords records) {
+  unsigned phases = kAllPhases;
+  for (const TerminalRecord* record : records) {
+    phases &= find_currentless_phases(record->currents);
+  }
+  return phases;
+}
+
 unsigned find_faulted_phases(const ZoneConfig& zone, const Evidence& evidence) {
   if (zone.kind != ZoneKind::line && zone.kind != ZoneKind::bus) {
     return 0;
@@ -33,14 +55,10 @@ unsigned find_faulted_phases(const ZoneConfig& zone, const Evidence& evidence) {
     records.push_back(&tagged.record);
   }
   const auto values = compute_differential(zone.settings, as_span(records));
-  const std::int64_t largest_milli_pu =
-      std::max({values[0].operate_milli_pu, values[1].operate_milli_pu, values[2].operate_milli_pu});
-  unsigned phases = 0;
+  // The zone trips as soon as the first of a fault's phases reaches its threshold.
+  unsigned phases = find_dominant_phases(values);
   for (std::size_t phase = 0; phase < kPhaseCount; ++phase) {
-    // The zone trips as soon as the first of a fault's phases reaches its threshold.
-    if (values[phase].operate_milli_pu > std::min(values[phase].threshold_milli_pu, largest_milli_pu / 2)) {
-      phases |= 1U << phase;
-    } else if (may_be_faulted(zone.settings, as_span(records), values[phase])) {
+    if ((phases >> phase & 1U) == 0 && may_be_faulted(zone.settings, as_span(records), values[phase])) {
       phases |= 1U << (kPhaseCount + phase);
     }
   }

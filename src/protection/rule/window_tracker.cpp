@@ -20,9 +20,6 @@ constexpr Duration kMaxClearingTime = 1s;
 constexpr Duration kMaxOperateTime = 10ms;
 /// The phasor filter shows a fault that operates the differential for longer than this.
 constexpr Duration kMinFaultVisibility = 8ms;
-/// A fault that returns this long after a clearance has its own window.
-constexpr std::chrono::milliseconds kMinDeadTime =
-    20ms + kCheckpointInterval * static_cast<int>(kDeadTimeCheckpointCount);
 
 /// Returns whether the checkpoints in `record` of `tick` allow a change of current between `from` and `until`.
 bool has_current_changed(const TerminalRecord& record, Tick tick, Tick from, Tick until) {
@@ -72,15 +69,17 @@ WindowTracker::WindowTracker(const ZoneConfig& zone, const TimingSettings& timin
       started_at_(started_at),
       is_recoverable_(zone.kind == ZoneKind::breaker_failure) {}
 
-[[gnu::flatten]] std::optional<Window> WindowTracker::on_records(Tick tick, ZoneRecords records,
-                                                                 Timestamp received_at) {
+[[gnu::flatten]] std::optional<Window> WindowTracker::on_records(Tick tick, ZoneRecords records, Timestamp received_at,
+                                                                 bool is_forwarded) {
   const RecordSummary summary(records);
   RuleResult result = evaluate_zone(zone_.id, zone_.kind, zone_.settings, tick, summary);
   if (result.is_trip && standing_differential_.explains_mismatch(zone_.settings, records)) {
     result = {.window = result.window, .reason = RefusalReason::contradictory_evidence};
   }
   const bool is_usable = summary.has_usable_evidence();
-  const std::optional<Tick> cleared_start = apply_trip_delay(tick, summary, result);
+  if (apply_trip_delay(tick, summary, result, received_at) && !is_forwarded) {
+    result = {.delayed_start = result.window->start};
+  }
   const bool is_branch = is_branch_zone(zone_);
   const bool is_picked_up = is_branch && summary.has_disturbed_terminal();
   if (summary.has_flag(TerminalFlag::bad_quality)) {
@@ -94,9 +93,6 @@ WindowTracker::WindowTracker(const ZoneConfig& zone, const TimingSettings& timin
   if (is_usable && zone_.kind != ZoneKind::breaker_failure) {
     track_fault_state(result, tick, summary);
     track_filled_gap(tick);
-    if (cleared_start) {
-      on_main_clearance(*cleared_start, tick, received_at);
-    }
   }
   std::optional<Window> decision;
   if (result.is_trip) {
@@ -122,15 +118,15 @@ WindowTracker::WindowTracker(const ZoneConfig& zone, const TimingSettings& timin
   return decision;
 }
 
-std::optional<Tick> WindowTracker::apply_trip_delay(Tick tick, const RecordSummary& summary, RuleResult& result) {
+bool WindowTracker::apply_trip_delay(Tick tick, const RecordSummary& summary, const RuleResult& result,
+                                     Timestamp received_at) {
   if (zone_.settings.trip_delay <= 0ms || zone_.kind == ZoneKind::breaker_failure || !summary.has_usable_evidence()) {
-    return std::nullopt;
+    return false;
   }
-  const std::optional<Tick> cleared_start = delay_timer_.add_records(zone_.settings, tick, summary, result);
-  if (result.is_trip && !delay_timer_.permits_trip(zone_, *result.window, tick, summary.get_records())) {
-    result = {.delayed_start = result.window->start};
+  if (const std::optional<EpisodeReport> report = episodes_.add_records(zone_, tick, summary, result)) {
+    on_episode_end(*report, received_at);
   }
-  return cleared_start;
+  return result.is_trip && !episodes_.get_timer().permits_trip(zone_, *result.window, tick, summary.get_records());
 }
 
 void WindowTracker::on_periodic_records(Tick tick, ZoneRecords records) {
@@ -141,27 +137,32 @@ bool WindowTracker::has_report_after(Tick tick) const {
   return get_last_fault_tick() + kCheckpointInterval >= tick || refused_until_ > tick;
 }
 
-void WindowTracker::on_main_clearance(Tick start, Tick tick, Timestamp received_at) {
-  const bool has_earlier_candidate = candidate_ && get_candidate_window().start < start - kCheckpointInterval;
-  if (!has_earlier_candidate && start >= refused_until_ && start > last_fault_tick_) {
-    candidate_ = Candidate{{{zone_.id, 1, start}, RefusalReason::contradictory_evidence}, start, tick, received_at};
-    candidate_->cleared_tick = last_confirmed_tick_ = tick;
+void WindowTracker::on_episode_end(const EpisodeReport& report, Timestamp received_at) {
+  if (report.start <= last_fault_tick_) {
+    return;
   }
+  if (!report.is_cleared || clearances_.size() == clearances_.capacity()) {
+    add_hidden_candidate({{zone_.id, 1, report.start}, RefusalReason::contradictory_evidence}, report.end - 1ms,
+                         received_at);
+    if (candidate_) {
+      candidate_->is_followed |= report.is_followed && zone_.busbar_breakers;
+    }
+    return;
+  }
+  if (candidate_ && get_candidate_window().start >= report.start - kCheckpointInterval) {
+    candidate_.reset();
+  }
+  clearances_.push_back({report.start, received_at});
+  refused_until_ = std::max(refused_until_, to_tick(report.end + (report.is_followed ? 0ms : kPhasorDecayTime)));
 }
 
-bool WindowTracker::is_candidate_cleared() const {
-  // An early mismatch that outlasts the phasor filter is that of a restrike, or of a breaker that only reads open.
-  const Tick tick = candidate_->cleared_tick;
-  return tick != Tick{} &&
-         (last_confirmed_tick_ <= tick + kCheckpointInterval || delay_timer_.is_healthy_until(tick + kMinDeadTime));
-}
-
-Timestamp WindowTracker::get_candidate_close_time() const {
-  const Timestamp close_at = get_window_close_time(get_candidate_window(), zone_.settings, timing_);
-  const Tick tick = candidate_->cleared_tick;
-  return tick != Tick{} && delay_timer_.is_healthy_until(tick + kMinDeadTime)
-             ? std::min<Timestamp>(close_at, tick + kMinDeadTime)
-             : close_at;
+std::optional<Refusal> WindowTracker::take_due_clearance(Timestamp now, bool is_clock_good) {
+  const Window window{zone_.id, 1, get_clearance_start()};
+  if (clearances_.empty() || now < get_report_time(window, clearances_.front().detected_at, is_clock_good)) {
+    return std::nullopt;
+  }
+  clearances_.erase(clearances_.begin());
+  return Refusal{window, RefusalReason::cleared_by_main};
 }
 
 void WindowTracker::track_reclose(Tick tick, const RecordSummary& summary, bool is_healthy) {
@@ -258,8 +259,9 @@ void WindowTracker::on_candidate_tripped(Tick tick, ZoneRecords records) {
 }
 
 bool WindowTracker::has_candidate_ended() const {
-  return last_answered_tick_ >= candidate_->first_tick &&
-         std::max(fault_free_tick_, last_isolated_tick_) > candidate_->first_tick + kMinClearingTime;
+  const Tick absent_tick = std::max({fault_free_tick_, last_isolated_tick_, episodes_.get_last_interrupted_tick()});
+  return candidate_->is_followed ||
+         (last_answered_tick_ >= candidate_->first_tick && absent_tick > candidate_->first_tick + kMinClearingTime);
 }
 
 void WindowTracker::track_fault_state(const RuleResult& result, Tick tick, const RecordSummary& summary) {
@@ -347,6 +349,7 @@ void WindowTracker::on_gap(Tick previous_tick, Tick tick, const TerminalRecord& 
   }
   const ZoneRecords records = summary.get_records();
   const std::optional<RefusalReason> refusal_reason = find_refusal_reason(window, tick, records, received_at);
+  last_omitted_breakers_ = records.front()->omitted_breakers;
   if (!refusal_reason) {
     // The candidate of an earlier disturbance may overlap this fault, so it must not become final before the trip.
     if (candidate_) {
@@ -380,13 +383,14 @@ std::optional<RefusalReason> WindowTracker::find_refusal_reason(const Window& wi
   // A fault that has been seen may return by evolving into other phases, without a rise of voltage.
   const Tick proven_bound = find_inception_bound(zone_, tick, records, fault_free_tick_);
   Tick inception_bound = first_unhealthy_tick_ < proven_bound ? fault_free_tick_ : proven_bound;
+  inception_bound = std::max(inception_bound, std::min(episodes_.get_last_interrupted_tick(), tick));
   // No current changed between a window's checkpoint and its start.
   if (inception_bound >= get_checkpoint_tick(window.start - 1ms)) {
     inception_bound = std::max(inception_bound, window.start - 1ms);
   }
   // A breaker-failure window starts when a timer of its substation expires, so one failure has no second window.
   const bool may_conflict =
-      window.stage == 1 && (tick <= fault_free_tick_ || may_be_decided(inception_bound, window) ||
+      window.stage == 1 && (tick <= fault_free_tick_ || may_be_decided(inception_bound, window, records) ||
                             may_be_refused(inception_bound, received_at + timing_.command_deadline));
   if (may_conflict || received_at >= get_window_close_time(window, zone_.settings, timing_)) {
     return RefusalReason::window_closed;
@@ -405,8 +409,10 @@ bool WindowTracker::may_be_refused(Tick inception_bound, Timestamp deadline) con
          get_window_close_time(earliest_window, zone_.settings, timing_) <= deadline;
 }
 
-bool WindowTracker::may_be_decided(Tick inception_bound, const Window& window) const {
-  if (last_fault_tick_ > fault_free_tick_) {
+bool WindowTracker::may_be_decided(Tick inception_bound, const Window& window, ZoneRecords records) const {
+  const bool is_other_busbar = zone_.busbar_breakers && window.start > last_fault_tick_ &&
+                               records.front()->omitted_breakers != last_omitted_breakers_;
+  if (last_fault_tick_ > std::max(fault_free_tick_, episodes_.get_last_interrupted_tick()) && !is_other_busbar) {
     return true;
   }
   // An earlier window needs a tripping tick between `inception_bound` and the checkpoint that `window` follows.
@@ -504,30 +510,35 @@ void WindowTracker::on_clock_fault(Timestamp now) {
   if (candidate_) {
     candidate_->opened_at = now;
   }
+  for (Clearance& clearance : clearances_) {
+    clearance.detected_at = now;
+  }
+}
+
+Timestamp WindowTracker::get_report_time(const Window& window, Timestamp opened_at, bool is_clock_good) const {
+  const Timestamp close_at = get_window_close_time(window, zone_.settings, timing_);
+  // A wrong clock still measures intervals, and the window started before `opened_at`.
+  return is_clock_good ? std::max(close_at, opened_at + kAnswerTimeout) : opened_at + (close_at - window.start);
 }
 
 Timestamp WindowTracker::get_refusal_time(bool is_clock_good) const {
-  const Window& window = candidate_->refusal.window;
-  const Timestamp close_at = get_candidate_close_time();
-  // A wrong clock still measures intervals, and the window started before the candidate opened.
-  return is_clock_good ? std::max(close_at, candidate_->opened_at + kAnswerTimeout)
-                       : candidate_->opened_at + (close_at - window.start);
+  return get_report_time(get_candidate_window(), candidate_->opened_at, is_clock_good);
 }
 
 Refusal WindowTracker::take_refusal(Timestamp now) {
-  const bool is_cleared = is_candidate_cleared();
-  refused_until_ = std::max(refused_until_, to_tick(get_candidate_close_time()));
+  refused_until_ =
+      std::max(refused_until_, to_tick(get_window_close_time(get_candidate_window(), zone_.settings, timing_)));
   const Candidate candidate = *std::exchange(candidate_, std::nullopt);
   const Window& window = candidate.refusal.window;
   Tick& last_start =
       horizon_.get_leader_term_start() == kNever ? last_deferred_refusal_start_ : last_final_refusal_start_;
-  last_start = is_cleared ? last_start : std::max(last_start, window.start);
+  last_start = std::max(last_start, window.start);
   // A second fault may begin at any tick of a long pickup, so consecutive windows cover all of it.
   add_candidate(candidate.refusal, candidate.last_tick, now);
   if (const Tick tick = candidate.undecided_trip_tick; !candidate_ && tick >= refused_until_) {
     candidate_ = Candidate{{{zone_.id, window.stage, tick}, RefusalReason::window_closed}, tick, tick, now};
   }
-  return is_cleared ? Refusal{window, RefusalReason::cleared_by_main} : candidate.refusal;
+  return candidate.refusal;
 }
 
 SubstationSet WindowTracker::find_deficient_substations(ZoneRecords records) const {

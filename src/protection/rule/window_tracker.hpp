@@ -3,11 +3,11 @@
 #include <bitset>
 #include <optional>
 
+#include "protection/rule/episode_tracker.hpp"
 #include "protection/rule/fault_rule.hpp"
 #include "protection/rule/interruption_tracker.hpp"
 #include "protection/rule/recent_tick_set.hpp"
 #include "protection/rule/standing_differential.hpp"
-#include "protection/rule/trip_delay_timer.hpp"
 
 namespace wabp {
 
@@ -38,7 +38,8 @@ class WindowTracker {
                 const ConflictBounds& horizon);
 
   /// Evaluates the records of `tick` that are known so far. Returns the window if they complete a new decision.
-  std::optional<Window> on_records(Tick tick, ZoneRecords records, Timestamp received_at);
+  /// `is_forwarded`: they are the evidence of the peer's decision, so the trip delay has run out.
+  std::optional<Window> on_records(Tick tick, ZoneRecords records, Timestamp received_at, bool is_forwarded = false);
 
   /// Takes a branch's complete records at intervals, whether or not a terminal is picked up.
   void on_periodic_records(Tick tick, ZoneRecords records);
@@ -62,9 +63,7 @@ class WindowTracker {
 
   // These five require has_candidate().
   /// Returns, by index in ZoneConfig::terminals, the unverified CTs that a branch's fault may be behind.
-  std::bitset<kMaxZoneTerminals> get_unverified_cts() const {
-    return candidate_->cleared_tick == Tick{} ? candidate_->unverified_cts : 0;
-  }
+  std::bitset<kMaxZoneTerminals> get_unverified_cts() const { return candidate_->unverified_cts; }
   const Window& get_candidate_window() const { return candidate_->refusal.window; }
   /// Returns the latest tick at which the zone may have been faulted.
   Tick get_candidate_last_tick() const { return candidate_->last_tick; }
@@ -72,6 +71,11 @@ class WindowTracker {
   Timestamp get_refusal_time(bool is_clock_good) const;
   /// Unless this master holds authority, the refusal becomes final only get_zone_deferral_time() after its start.
   Refusal take_refusal(Timestamp now);
+
+  /// Returns the start of the oldest clearance by main protection that is not yet reported; Tick::max() if none.
+  Tick get_clearance_start() const { return clearances_.empty() ? Tick::max() : clearances_.front().start; }
+  /// Returns that clearance once its window has closed, so that no master can still trip its fault.
+  std::optional<Refusal> take_due_clearance(Timestamp now, bool is_clock_good);
 
   /// Restarts the candidate's timeout, and limits the other readings of the local clock to `now`.
   void on_clock_fault(Timestamp now);
@@ -94,23 +98,26 @@ class WindowTracker {
     std::bitset<kMaxZoneTerminals> unverified_cts{};
     /// The tick of a trip that could not be decided. It needs its own refusal if it follows this candidate's window.
     Tick undecided_trip_tick{};
-    /// The tick at which other relays had isolated the fault, if that was within the trip delay.
-    Tick cleared_tick{};
+    /// Another episode has followed the candidate's fault.
+    bool is_followed = false;
   };
+  struct Clearance {
+    Tick start;
+    Timestamp detected_at;
+  };
+  /// No breaker clears that many faults before the first one's window closes.
+  static constexpr std::size_t kMaxClearanceCount = 8;
 
-  /// Withholds a trip in `result` until the delay has run out. Returns the result of TripDelayTimer::add_records().
-  std::optional<Tick> apply_trip_delay(Tick tick, const RecordSummary& summary, RuleResult& result);
+  /// Reports the episodes that end without a trip. Returns whether `result` is a trip whose delay has not run out.
+  bool apply_trip_delay(Tick tick, const RecordSummary& summary, const RuleResult& result, Timestamp received_at);
+  void on_episode_end(const EpisodeReport& report, Timestamp received_at);
   /// The records are usable.
   void track_fault_state(const RuleResult& result, Tick tick, const RecordSummary& summary);
   /// Takes each tick with usable evidence.
   void track_filled_gap(Tick tick);
   std::optional<Window> on_trip(const Window& window, Tick tick, const RecordSummary& summary, Timestamp received_at);
-  /// Replaces the candidate of a fault from `start` that other relays have isolated by `tick`.
-  void on_main_clearance(Tick start, Tick tick, Timestamp received_at);
-  /// Returns whether other relays have cleared the candidate's fault.
-  bool is_candidate_cleared() const;
-  /// Returns when the candidate's window closes, or earlier, when a further fault would have its own window.
-  Timestamp get_candidate_close_time() const;
+  /// Returns when the window from `start`, of something that this master has known since `opened_at`, has closed.
+  Timestamp get_report_time(const Window& window, Timestamp opened_at, bool is_clock_good) const;
   /// Adds a candidate for records that give no decision although the zone may be faulted.
   void on_suspected_fault(const Window& window, RefusalReason reason, Tick tick, const RecordSummary& summary,
                           Timestamp received_at);
@@ -140,7 +147,7 @@ class WindowTracker {
   /// `inception_bound`.
   bool may_be_refused(Tick inception_bound, Timestamp deadline) const;
   /// Returns whether either master may have commanded another window than `window` for that fault.
-  bool may_be_decided(Tick inception_bound, const Window& window) const;
+  bool may_be_decided(Tick inception_bound, const Window& window, ZoneRecords records) const;
   SubstationSet find_deficient_substations(ZoneRecords records) const;
 
   const ZoneConfig& zone_;
@@ -177,6 +184,8 @@ class WindowTracker {
   /// The start of the latest window that the fault rule tripped, whether it was decided or refused.
   Tick last_trip_start_;
   Tick last_decided_start_;
+  /// Of the latest trip of a double busbar.
+  OmittedBreakers last_omitted_breakers_;
   /// The tick that first tripped the window of `last_trip_start_`.
   Tick first_trip_tick_;
   /// The latest tick whose usable records showed a differential current that must be reported.
@@ -194,8 +203,10 @@ class WindowTracker {
   Tick refused_until_;
   std::optional<Candidate> candidate_;
   InterruptionTracker interruption_;
-  TripDelayTimer delay_timer_;
   StandingDifferential standing_differential_;
+  /// Oldest first.
+  StaticVector<Clearance, kMaxClearanceCount> clearances_;
+  EpisodeTracker episodes_;
 };
 
 }  // namespace wabp

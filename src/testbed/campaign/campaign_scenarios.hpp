@@ -31,6 +31,7 @@ enum class FailureClass : std::uint8_t {
   two_networks,
   network_cut,
   backup_duty,
+  consecutive_faults,
   dead_station,
   silent_station,
   station_positions
@@ -38,8 +39,8 @@ enum class FailureClass : std::uint8_t {
 BOOST_DESCRIBE_ENUM(FailureClass, mixed, classic, storm, holder_crash, holder_pause, holder_isolation,
                     holder_crash_slow_standby, holder_pause_slow_standby, holder_isolation_slow_standby, standby_crash,
                     masters_cut, end_cut, grid_change, lasting_paths, staggered_steps, zone_move, stations,
-                    station_failures, two_networks, network_cut, backup_duty, dead_station, silent_station,
-                    station_positions)
+                    station_failures, two_networks, network_cut, backup_duty, consecutive_faults, dead_station,
+                    silent_station, station_positions)
 
 /// The name of the faults that a mixed scenario injects after every failure has been repaired.
 inline constexpr std::string_view kProbeFaultName = "probe";
@@ -57,6 +58,7 @@ std::string generate_zone_move_scenario(std::uint64_t seed, const AreaSizes& are
 std::string generate_lasting_paths_scenario(std::uint64_t seed, const AreaSizes& area_sizes);
 std::string generate_staggered_steps_scenario(std::uint64_t seed, const AreaSizes& area_sizes);
 std::string generate_backup_duty_scenario(std::uint64_t seed, const AreaSizes& area_sizes);
+std::string generate_consecutive_faults_scenario(std::uint64_t seed, const AreaSizes& area_sizes);
 std::string generate_stations_scenario(std::uint64_t seed, const AreaSizes& area_sizes, bool has_instrument_failures);
 std::string generate_station_positions_scenario(std::uint64_t seed, const AreaSizes& area_sizes);
 /// With `has_dc_loss` the stage must trip, and otherwise it must not.

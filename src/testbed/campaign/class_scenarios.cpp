@@ -94,6 +94,9 @@ std::string generate_scenario(FailureClass failure_class, std::uint64_t seed, co
   if (failure_class == FailureClass::backup_duty) {
     return generate_backup_duty_scenario(seed, area_sizes);
   }
+  if (failure_class == FailureClass::consecutive_faults) {
+    return generate_consecutive_faults_scenario(seed, area_sizes);
+  }
   if (failure_class == FailureClass::stations || failure_class == FailureClass::station_failures) {
     return generate_stations_scenario(seed, area_sizes, failure_class == FailureClass::station_failures);
   }

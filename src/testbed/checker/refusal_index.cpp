@@ -100,7 +100,12 @@ const RefusalEntry* RefusalIndex::select_refusal(const Refusals& refusals, const
     return entry.second->refusal.reason == RefusalReason::cleared_by_main &&
            entry.first >= demand.span.from - kCheckpointInterval;
   };
-  // A trip delay lengthens a refused window. An earlier clearance says nothing about this fault.
+  // An earlier clearance says nothing about this fault.
+  const auto is_own_report = [&](const Refusals::value_type& entry) {
+    return is_report(*entry.second) &&
+           (entry.second->refusal.reason != RefusalReason::cleared_by_main || is_clearance(entry));
+  };
+  // A trip delay lengthens a refused window.
   const Timestamp earliest_start = demand.span.from - area.timing.window_length;
   const auto is_earlier_report = [&](const Refusals::value_type& entry) {
     const Refusal& refusal = entry.second->refusal;
@@ -110,7 +115,7 @@ const RefusalEntry* RefusalIndex::select_refusal(const Refusals& refusals, const
   // The cause is in a refusal of the fault's beginning. Later windows, and nodes that started during the fault, see
   // only its remaining currents.
   const auto rank_refusal = [&](const Refusals::value_type& entry) {
-    return std::tuple(is_report(*entry.second), is_clearance(entry), can_become_final(entry.second->refusal.reason),
+    return std::tuple(is_own_report(entry), is_clearance(entry), can_become_final(entry.second->refusal.reason),
                       !analysis_.get_timeline(entry.second->reporter).is_down({demand.span.from, demand.span.from}),
                       entry.first < demand.span.from + area.timing.window_length,
                       entry.first >= to_tick(demand.span.from), !entry.second->refusal.substations.empty(),
@@ -120,7 +125,7 @@ const RefusalEntry* RefusalIndex::select_refusal(const Refusals& refusals, const
   const auto begin = refusals.upper_bound(earliest_start);
   const auto best = std::max_element(
       begin, end, [&](const auto& left, const auto& right) { return rank_refusal(left) < rank_refusal(right); });
-  if (best != end && is_report(*best->second)) {
+  if (best != end && is_own_report(*best)) {
     return best->second;
   }
   const Duration trip_delay = analysis_.get_zone(demand.zone).settings.trip_delay;

@@ -82,6 +82,20 @@ TEST_F(HistoryRows, RowHasTheReasonUnexplainedDifferentialOnlyWithoutAnother) {
   EXPECT_EQ(rows[2]["reason"], "unexplained_differential");
 }
 
+TEST_F(HistoryRows, FaultThatFollowsAClearanceHasItsOwnRow) {
+  const auto make_clearance = [](NodeId master, int start_ms) {
+    RefusalEntry entry = make_refusal(start_ms);
+    entry.reporter = master;
+    entry.refusal.reason = RefusalReason::cleared_by_main;
+    return entry;
+  };
+  expect_rows({.entries = {make_clearance(kPrimary, 100), make_clearance(kStandby, 103), make_clearance(kPrimary, 170),
+                           make_clearance(kStandby, 172), make_clearance(kPrimary, 500),
+                           make_decision_entry(kPrimary, 525), make_clearance(kStandby, 900),
+                           make_decision_entry(kPrimary, 902), make_clearance(kPrimary, 1300), make_refusal(1350)}},
+              {"7-1-100", "7-1-170", "7-1-500", "7-1-525", "7-1-902", "7-1-1300"});
+}
+
 TEST_F(HistoryRows, RefusalsOfOneFaultShareARowAcrossAWholeSecond) {
   expect_rows({.entries = {make_refusal(1999), make_refusal(2001)}}, {"7-1-1999"});
 }

@@ -33,7 +33,7 @@ TEST(KnownViolations, ShortWeakFaultDuringTwoOthersHasARowWithATripDelay) {
       execute_campaign_run({.failure_class = FailureClass::backup_duty, .one_core_percent = 0}, 910157);
   EXPECT_THAT(
       run.failures,
-      has_known_bug("with a trip delay, the third of three overlapping faults can have no row", testing::IsEmpty(),
+      has_known_bug("a fault under 8.5% of another fault's through current has no row", testing::IsEmpty(),
                     testing::ElementsAre(
                         "P4: the fault on transformer s0002 230kV at 10815.000 ms was neither decided nor refused")));
 }
@@ -56,29 +56,6 @@ event = [{at_ms = 100, action = "cut", target = "Ashford"},
           "the dead-station stage takes two overlapping faults at one electrical point for one", testing::IsEmpty(),
           testing::Each(testing::MatchesRegex(
               "P6: [A-Za-z]+ executed dead station Ashford .*, but no fault of that station had lasted for 250 ms"))));
-}
-
-TEST(KnownViolations, RecloseAfterADeadTimeOf20MsHasItsOwnTripDelay) {
-  const std::string text = R"(
-duration_ms = 15000
-grid.substations = 6
-network.delay_ms = [2, 9]
-protection.trip_delay_ms = 60
-event = [{at_ms = 500, action = "fault", reclose_after_ms = 20, permanent = true, repeat = 20, every_ms = 701}]
-)";
-  // About one reclose in 40 trips early.
-  std::vector<std::string> violations;
-  for (int seed = 2; seed <= 6; ++seed) {
-    const Scenario scenario = parse_scenario("seed = " + std::to_string(seed) + text, "short_dead_time.toml");
-    const Report report = check_run(simulate_scenario(scenario, make_plan(scenario)).record);
-    EXPECT_THAT(report.invalid_reasons, testing::IsEmpty()) << "seed " << seed;
-    std::ranges::copy(format_violations(report), std::back_inserter(violations));
-  }
-  EXPECT_THAT(
-      violations,
-      has_known_bug("a reclose after a very short dead time can trip before its delay", testing::IsEmpty(),
-                    testing::Each(testing::MatchesRegex("P6: the reclose stage of the fault on line .* was tripped "
-                                                        "after [45][0-9] ms, before its trip delay had run out"))));
 }
 
 }  // namespace

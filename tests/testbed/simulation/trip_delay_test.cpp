@@ -207,7 +207,8 @@ TEST(DelayedBus, MismatchOfASaturatedCtDoesNotStartTheDelay) {
 TEST(DelayedBus, MismatchOfASaturatedCtDoesNotDateAClearance) {
   const Report report = simulate_bus_fault_after_saturation("at_ms = 300, local_clear_ms = 50");
   EXPECT_THAT(report.violations, testing::IsEmpty());
-  EXPECT_EQ(report.faults.at(1).outcome, FaultOutcome::refused);
+  // The checker accepts no clearance that is dated over a checkpoint interval before the fault.
+  EXPECT_EQ(report.faults.at(1).outcome, FaultOutcome::cleared_by_main);
 }
 
 TEST(DelayedLine, BoltedCloseInFaultIsNotReadAsMisaligned) {

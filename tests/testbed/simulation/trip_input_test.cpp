@@ -272,6 +272,14 @@ TEST(BackupDutyRegression, MaskedFaultsAreJudgedFromTheirPickupAndAWeakStuckEndI
   }
 }
 
+TEST(BackupDutyRegression, EndOfAMaskedOrDecayingFaultIsNoClearanceWithinTheDelay) {
+  const CampaignOptions options{
+      .failure_class = FailureClass::backup_duty, .area_sizes = std::array{5, 8}, .one_core_percent = 100};
+  for (const std::uint64_t seed : {850201, 850441, 850505, 850513, 850673}) {
+    EXPECT_THAT(execute_campaign_run(options, seed).failures, IsEmpty()) << seed;
+  }
+}
+
 TEST(BackupDutyRegression, StuckBreakerMayFailAfterTheStageOfItsNeighbor) {
   const CampaignOptions options{.failure_class = FailureClass::backup_duty, .one_core_percent = 0};
   EXPECT_THAT(execute_campaign_run(options, 840291).failures, IsEmpty());
