@@ -96,7 +96,8 @@ TripDelayTimer::PhaseSamples measure_phases(const ZoneConfig& zone, const Record
   const auto values = compute_differential(zone.settings, summary.get_records());
   const std::int64_t largest = find_largest_phase_current(values);
   const bool is_operating = find_rule_start(result).has_value();
-  const bool is_active = !result.is_healthy && 100 * largest > kDropoutPercent * zone.settings.pickup_milli_pu;
+  const bool is_active =
+      !result.is_healthy && 100 * largest > std::int64_t{kDropoutPercent} * zone.settings.pickup_milli_pu;
   if (zone.kind == ZoneKind::bus) {
     return {{{zone.busbar_breakers && is_operating ? compute_selected_current(zone, summary.get_records()) : largest,
               is_active && (was_active || summary.has_flag(TerminalFlag::bus_unbalanced)), is_operating}}};

@@ -1,0 +1,13 @@
+# Ordinary clearings by main protection read wrongly
+
+**Found by** an independent tester (a model).
+
+**Symptom.** A bus without a feeder read `refused`. A single-pole dead time added a refusal. A bus whose positions read open while a pole conducted got an extra `cleared_by_main`, and its trip came 32 ms late. So did the end of a masked fault with one core, in 5 of about 700 campaign runs.
+
+**Cause.** The bus's onset was searched in its lines' compensated checkpoints. The clearance's candidate opened another when it closed. Open positions counted as a clearance whatever the current, and any pause of 40 ms started a new fault.
+
+**Fix.** A bus's onset is its window's start. A clearance is no candidate, and needs the current to have ended. A fault that may have been masked keeps its onset.
+
+**Cost.** `cleared_by_main` is logged when its window closes: at a delay of 256 ms, about 150 ms later than before.
+
+**Tests.** `ConsecutiveFaults.BusWithoutAFeederIsClearedByMain`, `.SinglePoleDeadTimeAddsNoRefusal`, `BusEpisodeTest.OpenPositionsClearNoFaultWhoseCurrentFlows`, `BackupDutyRegression.EndOfAMaskedOrDecayingFaultIsNoClearanceWithinTheDelay`.
