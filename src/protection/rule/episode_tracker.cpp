@@ -150,7 +150,7 @@ bool EpisodeTracker::Episode::has_interrupted_pole(ZoneRecords records) const {
       has_open_breaker |= closed_terminals[index];
     } else if (record.has_flag(TerminalFlag::undervoltage)) {
       may_be_masked |= overcurrent_terminals[index] || !is_deenergized(record);
-    } else if (find_currentless_phases(record.currents) != 0) {
+    } else if ((find_currentless_phases(record.currents) & phases) != 0) {
       return true;
     }
   }
