@@ -10,4 +10,4 @@
 
 **Cost.** `cleared_by_main` is logged when its window closes: at a delay of 256 ms, about 150 ms later than before.
 
-**Tests.** `ConsecutiveFaults.BusWithoutAFeederIsClearedByMain`, `.SinglePoleDeadTimeAddsNoRefusal`, `BusEpisodeTest.OpenPositionsClearNoFaultWhoseCurrentFlows`, `BackupDutyRegression.EndOfAMaskedOrDecayingFaultIsNoClearanceWithinTheDelay`.
+**Tests.** `MainClearance.*`, `BusEpisodeTest.OpenPositionsClearNoFaultWhoseCurrentFlows`, `BackupDutyRegression.EndOfAMaskedOrDecayingFaultIsNoClearanceWithinTheDelay`.

@@ -13,10 +13,10 @@ using testing::IsEmpty;
 /// Faults of the example grid with a ring bus, whose zones wait for main protection.
 class ConsecutiveFaults : public testing::Test {
  protected:
-  void simulate_events(const std::string& events, int delay_ms = 100, const std::string& example = "ring") {
+  void simulate_events(const std::string& events, int delay_ms = 100) {
     const Scenario scenario = parse_scenario(
         fmt::format("seed = 1\nduration_ms = 1200\ngrid.case = '{}'\nprotection.trip_delay_ms = {}\nevent = [{}]",
-                    get_station_example_path(example).string(), delay_ms, events),
+                    get_station_example_path("ring").string(), delay_ms, events),
         "consecutive.toml");
     run.record = simulate_scenario(scenario, make_plan(scenario)).record;
     run.report = check_run(run.record);
@@ -124,19 +124,6 @@ TEST_F(ConsecutiveFaults, RecloseOfALineWithADeadLoadEndIsTripped) {
                     "local_clear_ms = 60, reclose_after_ms = 650, permanent = true, fails_at_reclose = true}");
     EXPECT_THAT(list_outcomes(), ElementsAre(FaultOutcome::cleared_by_main, FaultOutcome::on_time)) << failure;
   }
-}
-
-TEST_F(ConsecutiveFaults, SinglePoleDeadTimeAddsNoRefusal) {
-  simulate_events(
-      "{at_ms = 300, action = 'fault', element_name = 'GRA-HAR-IRV', type = 'ag', single_pole = true, "
-      "local_clear_ms = 60, reclose_after_ms = 500}");
-  expect_only_clearances(1);
-}
-
-TEST_F(ConsecutiveFaults, BusWithoutAFeederIsClearedByMain) {
-  simulate_events("{at_ms = 300, action = 'fault', element_name = 'BEL400A', type = 'ag', local_clear_ms = 55}", 100,
-                  "double-busbar");
-  expect_only_clearances(1);
 }
 
 TEST_F(ConsecutiveFaults, HolderThatIsCutFromAnEndTripsOnThePeersExpiredDelay) {

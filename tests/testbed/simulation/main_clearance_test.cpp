@@ -1,6 +1,5 @@
-// See journal/bugs/clearings-by-main-protection-read-refused.md.
+// See journal/bugs/ordinary-clearings-read-wrongly.md.
 
-#include "support/expected_failure.hpp"
 #include "support/station_examples.hpp"
 #include "testbed/simulation/simulated_run.hpp"
 
@@ -47,21 +46,15 @@ TEST(MainClearance, FaultOfABusWithoutAFeederReadsClearedByMain) {
         simulate_main_clearances("double-busbar", 2, "reclose_after_ms = 200, element_name = '" + bus + "'"));
   };
   EXPECT_THAT(list_reasons("BEL230"), testing::ElementsAre("cleared_by_main"));
-  EXPECT_THAT(
-      list_reasons("BEL400A"),
-      has_known_bug("a cleared fault of a bus without a feeder reads refused", testing::ElementsAre("cleared_by_main"),
-                    testing::AnyOf(testing::ElementsAre("contradictory_evidence"),
-                                   testing::ElementsAre("cleared_by_main", "contradictory_evidence"))));
+  EXPECT_THAT(list_reasons("BEL400A"), testing::ElementsAre("cleared_by_main"));
 }
 
 TEST(MainClearance, SinglePoleDeadTimeAddsNoRefusal) {
-  // About one dead time in four shows the bug, depending on the arrival of the frames.
+  // The result depends on the arrival of the frames.
   const SimulatedRun run = simulate_main_clearances(
       "ring", 16, "element_name = 'GRA-HAR-IRV', position = 0.3, single_pole = true, reclose_after_ms = 500");
   EXPECT_EQ(run.count_outcomes(FaultOutcome::cleared_by_main), 16);
-  EXPECT_THAT(list_faulted_zone_reasons(run),
-              has_known_bug("a single-pole dead time adds a refusal", testing::ElementsAre("cleared_by_main"),
-                            testing::ElementsAre("cleared_by_main", "contradictory_evidence")));
+  EXPECT_THAT(list_faulted_zone_reasons(run), testing::ElementsAre("cleared_by_main"));
 }
 
 }  // namespace
