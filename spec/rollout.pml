@@ -7,6 +7,7 @@
  * that a quorum has stored, and learns each adopt as soon as that is signed. Every order goes to a master that knows
  * nothing but what it merges from the quorum. `wabp rollout` may crash between any two steps, and is then run again,
  * with any subcommand. One `wabp block` runs at the same time, from the plan's directory or from another one.
+ * rollout_copy.pml adds reversals, a revoked key and copies of the directory.
  *
  * Each SKIP_ macro removes one rule and must make the assertion fail.
  */

@@ -10,4 +10,4 @@
 
 **Cost:** A revision that needs the check stops while no master of the area answers.
 
-**Test:** `ReleasedPlan.ItsLogDoesNotVouchForAMasterThatRunsElsewhere`.
+**Test:** `ReleasedPlan.ItsLogDoesNotVouchForAMasterThatRunsElsewhere`. `ZoneOwner.RevisionFindsABlockOfAStoppedLoopbackMasterThatRanElsewhere` is the expected failure for the open case.

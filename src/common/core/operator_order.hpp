@@ -64,7 +64,7 @@ struct OperatorOrder {
   StaticVector<char, 120> reason;
   /// Absent for an area, and in the orders of releases up to 0.5.0.
   std::optional<TargetLocation> location;
-  /// In an area's setting of release 0.6.0: the AreaConfig::revision that its masters ran. In a zone's `shadow_on`:
+  /// In an area's setting of release 0.6.0: the AreaConfig::revision that its masters ran. In a zone's inhibition:
   /// kInheritedRevision if a rollout derived it from an area's.
   std::uint32_t revision = 0;
   /// If sets_ownership() holds, and in a rollout's copy of a block: the zone's ZoneConfig::ownership_id, or 0.

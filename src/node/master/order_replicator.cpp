@@ -197,7 +197,10 @@ void OrderReplicator::update_confirmation(TrackedOrder& tracked) {
   // An earlier answer could be from a process whose successor recovered before the quorum had stored the order.
   std::erase_if(progress.unconfirmed_substations, [&](NodeId substation) {
     const OrderMergeProgress& merge = get_link(substation).get_state().receiver;
-    return merge.sequence >= tracked.confirmation_round && includes_version(merge, merge.merged_version, *version);
+    // One failed disk must not keep a rollout from releasing or arming its zones.
+    const bool needs_disk = !sets_ownership(tracked.signed_order.order.action);
+    return merge.sequence >= tracked.confirmation_round &&
+           includes_version(merge, needs_disk ? merge.stored_version : merge.merged_version, *version);
   });
 }
 
@@ -263,7 +266,7 @@ void OrderReplicator::add_status(MasterStatus& status) const {
   const OrderTable& table = replica_.table;
   table.raise_alarms(status.alarms);
   replica_.raise_rollout_alarms(status.alarms);
-  table.fill_orders(status.settings, [](const OperatorOrder& order) { return !sets_ownership(order.action); });
+  table.fill_orders(status.settings, [](const OperatorOrder&) { return true; });
   table.fill_orders(status.active_orders, [&](const OperatorOrder& order) {
     const auto is_inhibited_target = [&](const ZoneConfig& zone) {
       return covers_zone(order, zone) && table.find_zone_inhibition(zone.id);

@@ -103,7 +103,11 @@ class InheritedOrderLifter {
     for (const OrderRecipient& master : area_masters_) {
       try {
         const OrderState state = master.master->fetch_order_state();
-        std::ranges::for_each(state.settings, [&](const OperatorOrder& order) { settings_.merge_order(order); });
+        for (const OperatorOrder& order : state.settings) {
+          if (!sets_ownership(order.action)) {
+            settings_.merge_order(order);
+          }
+        }
         has_recovered |= state.has_recovered;
       } catch (const std::runtime_error& exception) {
         error = exception.what();

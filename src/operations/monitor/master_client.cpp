@@ -185,8 +185,13 @@ std::string MasterClient::fetch_body(const std::string& target, const std::strin
   }
   if (result->status != to_underlying(HttpStatus::ok)) {
     const OrderedJson answer = OrderedJson::parse(result->body, nullptr, /*allow_exceptions=*/false);
-    throw HttpStatusError(fmt::format(
-        "{} (status {} from {})", answer.contains("error") ? answer["error"].dump() : "error", result->status, url));
+    const std::string cause = answer.contains("error") ? answer["error"].dump() : "error";
+    const std::string message = fmt::format("{} (status {} from {})", cause, result->status, url);
+    // The quoted cause of a rejection begins with the name of its result.
+    if (const auto rejection = parse_enum<OrderResult>(cause.substr(1, cause.find(':') - 1))) {
+      throw OrderRejectedError(message, *rejection);
+    }
+    throw HttpStatusError(message);
   }
   return std::move(result->body);
 }

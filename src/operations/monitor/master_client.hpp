@@ -21,6 +21,14 @@ struct RunningConfig {
   OrderedJson status;
 };
 
+/// A master has answered an order with another result than OrderResult::accepted.
+struct OrderRejectedError : std::runtime_error {
+  OrderRejectedError(const std::string& message, OrderResult order_result)
+      : std::runtime_error(message), result(order_result) {}
+
+  OrderResult result;
+};
+
 /// Reads one master's status and log, whether it runs on this machine, on another one or not at all.
 class MasterClient {
  public:
@@ -52,7 +60,7 @@ class MasterClient {
   /// Throws std::runtime_error.
   OrderState fetch_order_state() const;
 
-  /// Returns the last answer of kOrdersPath. Throws std::runtime_error unless the master accepts every order.
+  /// Returns the last answer of kOrdersPath. Throws OrderRejectedError, or std::runtime_error without an answer.
   OrderedJson post_orders(std::span<const SignedOrder> orders) const;
 
   /// See HistorySource.

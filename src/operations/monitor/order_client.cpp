@@ -318,8 +318,10 @@ OrderReport execute_order(const MasterClients& masters, OrderRecipients recipien
   const SignedOrder signed_order = sign_order(order, key);
   std::string text = recipients.empty() ? "None of the given masters is known to hold authority.\n" : "";
   Acceptances acceptances;
+  bool is_rejected = false;
   for (const auto& [master, running, query_error] : recipients) {
     if (!running) {
+      is_rejected |= query_error.starts_with(kPlanConflictPrefix);
       text += fmt::format("{}: {}\n", master->get_name(), query_error);
       continue;
     }
@@ -328,11 +330,13 @@ OrderReport execute_order(const MasterClients& masters, OrderRecipients recipien
       observer.on_accepted(master->get_catalog().get_master().id);
       text += fmt::format("{}: accepted\n", master->get_name());
     } catch (const std::runtime_error& error) {
+      const auto* rejection = dynamic_cast<const OrderRejectedError*>(&error);
+      is_rejected |= rejection != nullptr && rejection->result != OrderResult::unknown_target;
       text += fmt::format("{}: {}\n", master->get_name(), error.what());
     }
   }
   if (acceptances.empty()) {
-    return {false, text};
+    return {.text = text, .is_rejected = is_rejected};
   }
   OrderReport report = wait_for_effect(masters, acceptances, signed_order, timeout, observer);
   report.is_confirmed &= order.action != OrderAction::trip_test || acceptances.size() == recipients.size();

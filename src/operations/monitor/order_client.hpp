@@ -17,6 +17,8 @@ struct OrderReport {
   OrderRecipients storing_masters;
   /// See OrderProgress::is_moved. Such an order binds only if a rollout has saved it too.
   bool is_moved = false;
+  /// An area refused it for another reason than an unknown target, or its target is other plant there.
+  bool is_rejected = false;
 };
 
 /// Learns each step of an order as soon as the client sees it.

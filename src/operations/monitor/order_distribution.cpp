@@ -60,7 +60,7 @@ class OrderDistribution {
     const std::set<AreaId> areas = find_running_areas();
     for (const std::optional<std::string>& conflict : {find_name_conflict(), find_location_conflict()}) {
       if (conflict) {
-        return {false, *conflict};
+        return {.text = *conflict, .is_rejected = true};
       }
     }
     // This comes first, because the answer to a reversal lists the orders that remain.
@@ -335,6 +335,7 @@ class OrderDistribution {
       report_.commanding_areas.merge(report.commanding_areas);
       std::ranges::copy(report.storing_masters, std::back_inserter(report_.storing_masters));
       report_.is_moved |= report.is_moved;
+      report_.is_rejected |= report.is_rejected;
     }
   }
 

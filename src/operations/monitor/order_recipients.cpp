@@ -16,11 +16,10 @@ std::optional<std::string> find_plan_conflict(const AreaCatalog& listed, const A
     const ZoneConfig* match = listed.find_zone(zone.id);
     if (match == nullptr || match->terminals != zone.terminals ||
         (is_branch_kind(zone.kind) && match->name != zone.name)) {
-      return fmt::format(
-          R"(NOT sent: it runs another plan (plan_id {}, not {}), in which zone {} is other plant: "{}". Use the )"
-          "directory of the running plan",
-          running.get_plan_id().value_or("absent"), listed.get_plan_id().value_or("absent"), to_underlying(zone.id),
-          zone.name);
+      return fmt::format(R"({} (plan_id {}, not {}), in which zone {} is other plant: "{}". Use the )"
+                         "directory of the running plan",
+                         kPlanConflictPrefix, running.get_plan_id().value_or("absent"),
+                         listed.get_plan_id().value_or("absent"), to_underlying(zone.id), zone.name);
     }
   }
   return std::nullopt;

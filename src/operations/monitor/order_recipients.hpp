@@ -4,6 +4,9 @@
 
 namespace wabp {
 
+/// Begins the OrderRecipient::error of a master that answers, but in whose plan the ids mean other plant.
+inline constexpr std::string_view kPlanConflictPrefix = "NOT sent: it runs another plan";
+
 /// A master to which an order is to be given.
 struct OrderRecipient {
   const MasterClient* master = nullptr;

@@ -2,13 +2,17 @@
 
 #include <fmt/core.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 #include <fstream>
 #include <thread>
 
 #include "common/core/errors.hpp"
 #include "common/wire/codec.hpp"
 #include "operations/monitor/master_discovery.hpp"
+#include "planning/grid/input_file.hpp"
 #include "planning/planner/deployment.hpp"
+#include "planning/planner/plan_file.hpp"
+#include "planning/planner/revision/zone_ownership.hpp"
 #include "platform/files/directory_transaction.hpp"
 #include "platform/files/file_writer.hpp"
 #include "platform/runtime/clock.hpp"
@@ -20,8 +24,31 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::uint8_t kRolloutStateVersion = 1;
+constexpr std::string_view kChangeTimeExtension = ".time";
 
 fs::path get_state_path(const fs::path& directory) { return directory / kRunningDirectoryName / kRolloutStateFileName; }
+
+std::string read_state_bytes(const fs::path& directory) {
+  std::ifstream file(get_state_path(directory), std::ios::binary);
+  return {std::istreambuf_iterator(file), {}};
+}
+
+fs::path get_origin_directory(const fs::path& directory) {
+  return directory / kRunningDirectoryName / "rollout.origin";
+}
+
+/// Each state has an empty file, whose time of status change no copy preserves. The file with the extension
+/// kChangeTimeExtension records that time.
+fs::path get_anchor_path(const fs::path& directory, const std::string& state_bytes) {
+  return get_origin_directory(directory) /
+         fmt::format("{:016x}", compute_log_hash(ByteVector(state_bytes.begin(), state_bytes.end())));
+}
+
+std::string format_change_time(const fs::path& file) {
+  struct stat status {};
+  return ::stat(file.c_str(), &status) == 0 ? fmt::format("{}.{:09}\n", status.st_ctim.tv_sec, status.st_ctim.tv_nsec)
+                                            : "";
+}
 
 /// Returns where the directory of the node `name` is now.
 fs::path find_node_directory(const fs::path& directory, const std::string& name) {
@@ -104,6 +131,18 @@ RolloutDirectory::RolloutDirectory(fs::path directory)
   files_ = {list_area_configs(get_running_masters()), list_area_configs(planned_masters_)};
 }
 
+void RolloutDirectory::recover_planned_files() {
+  RolloutFiles files{files_.running};
+  try {
+    files.planned = make_area_masters(read_plan_file(directory_));
+  } catch (const std::runtime_error&) {
+    return;  // An edit of plan.json must not prevent an abort.
+  }
+  if (files.list_moved_zones().size() > files_.list_moved_zones().size()) {
+    files_ = std::move(files);
+  }
+}
+
 bool RolloutDirectory::has_begun_rollout(const fs::path& directory) {
   std::error_code ignored;
   return fs::exists(get_state_path(directory), ignored);
@@ -113,19 +152,52 @@ RolloutState RolloutDirectory::read_state() const {
   if (!has_begun_rollout(directory_)) {
     return {};
   }
-  std::ifstream file(get_state_path(directory_), std::ios::binary);
-  const std::optional<RolloutState> state = decode_rollout_state(ByteVector(std::istreambuf_iterator(file), {}));
+  const std::string bytes = read_state_bytes(directory_);
+  const std::optional<RolloutState> state = decode_rollout_state(ByteVector(bytes.begin(), bytes.end()));
   if (!state) {
     throw InputError(fmt::format(
-        "{} is unreadable or damaged. Remove it, repeat the rollout, and give the blocks since `begin` again",
+        "{} is unreadable or damaged. Remove it, pass --skip-block-check to `commit` or `abort`, and give the blocks "
+        "since `begin` again",
         get_state_path(directory_).string()));
   }
   return *state;
 }
 
+bool RolloutDirectory::is_state_copied() const {
+  // Release 0.7.0 wrote no origin.
+  if (!has_begun_rollout(directory_) || !fs::exists(get_origin_directory(directory_))) {
+    return false;
+  }
+  const fs::path anchor = get_anchor_path(directory_, read_state_bytes(directory_));
+  const fs::path record = fs::path(anchor).replace_extension(kChangeTimeExtension);
+  return !fs::exists(record) || read_input_file(record) != format_change_time(anchor);
+}
+
 void RolloutDirectory::write_state(const RolloutState& state) const {
-  const ByteVector bytes = encode_rollout_state(state);
-  write_file_atomically(get_state_path(directory_), std::string(bytes.begin(), bytes.end()));
+  const ByteVector encoded = encode_rollout_state(state);
+  const std::string bytes(encoded.begin(), encoded.end());
+  if (is_state_copied()) {
+    write_file_atomically(get_state_path(directory_), bytes);
+    return;
+  }
+  if (has_begun_rollout(directory_) && bytes == read_state_bytes(directory_)) {
+    sync_parent_directory(get_state_path(directory_));
+    return;
+  }
+  // A kill at any point leaves a state with its anchor.
+  const fs::path anchor = get_anchor_path(directory_, bytes);
+  if (!has_begun_rollout(directory_) || fs::exists(anchor.parent_path())) {
+    fs::create_directories(anchor.parent_path());
+    write_file_atomically(anchor, "");
+    write_file_atomically(fs::path(anchor).replace_extension(kChangeTimeExtension), format_change_time(anchor));
+  }
+  write_file_atomically(get_state_path(directory_), bytes);
+  std::error_code ignored;
+  for (const fs::directory_entry& entry : fs::directory_iterator(anchor.parent_path(), ignored)) {
+    if (entry.path().stem() != anchor.filename()) {
+      fs::remove(entry.path(), ignored);
+    }
+  }
 }
 
 void RolloutDirectory::remove_state() const {

@@ -32,7 +32,12 @@ class RolloutDirectory final : public OrderPort {
   const MasterClients& get_running_masters() const {
     return has_pending_rollout() ? running_masters_ : planned_masters_;
   }
+  /// Derives the planned files from plan.json if that moves more zones, as after the running files were copied over
+  /// them.
+  void recover_planned_files();
 
+  /// Returns whether the state is in a copy of the directory in which the rollout began, or in a restored backup.
+  bool is_state_copied() const;
   RolloutState read_state() const;
   void write_state(const RolloutState& state) const;
   void remove_state() const;

@@ -18,7 +18,7 @@ struct OrderProgress {
   /// The area's substations that have the order on disk, counted until there are enough.
   std::size_t copy_count = 0;
   std::size_t required_copy_count = 0;
-  /// The concerned substations that have not been seen to hold it since there were enough copies.
+  /// The concerned substations that have not been seen to store it since there were enough copies.
   std::vector<NodeId> unconfirmed_substations;
 };
 
@@ -34,7 +34,7 @@ struct ZoneOwnership {
 struct OrderState {
   /// In the order of MasterConfig::zones.
   std::vector<ZoneOwnership> zones;
-  /// The latest order on each block and shadow mode.
+  /// The latest order on each block, shadow mode and ownership.
   std::vector<OperatorOrder> settings;
   /// The latest orders on any setting for which is_postdated() holds.
   std::vector<OperatorOrder> postdated_orders;

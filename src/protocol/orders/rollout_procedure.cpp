@@ -21,6 +21,31 @@ bool runs_zones(const OrderState& master, const std::vector<const ZoneConfig*>& 
   return std::ranges::all_of(zones, [&](const ZoneConfig* zone) { return find_ownership(master, *zone) != nullptr; });
 }
 
+bool is_armed(const OrderState& master, const ZoneConfig& zone) {
+  const ZoneOwnership* ownership = find_ownership(master, zone);
+  return ownership != nullptr && ownership->inhibition.value_or(Alarm::shadow_mode) == Alarm::shadow_mode;
+}
+
+/// Returns the master's order on the setting of `order`, or nullptr.
+const OperatorOrder* find_setting_order(const OrderState& master, const OperatorOrder& order) {
+  const auto match =
+      std::ranges::find_if(master.settings, [&](const OperatorOrder& held) { return have_same_setting(held, order); });
+  return match == master.settings.end() ? nullptr : &*match;
+}
+
+/// Returns the latest order that a master of `batch` has on the setting of `order`, or nullptr.
+const OperatorOrder* find_latest_order(const OrderBatch& batch, const OperatorOrder& order, bool is_inhibition_only) {
+  const OperatorOrder* latest = nullptr;
+  for (const auto& [master, state] : batch.masters) {
+    const OperatorOrder* held = find_setting_order(state, order);
+    if (held != nullptr && (!is_inhibition_only || is_inhibiting(held->action)) &&
+        (latest == nullptr || held->issued_at > latest->issued_at)) {
+      latest = held;
+    }
+  }
+  return latest;
+}
+
 OperatorOrder make_ownership_order(OrderAction action, ZoneId zone, std::uint32_t ownership_id) {
   return {.action = action, .scope = OrderScope::zone, .target = to_underlying(zone), .ownership_id = ownership_id};
 }
@@ -35,6 +60,10 @@ const MasterConfig* RolloutProcedure::find_area(Side side, AreaId area) const {
 
 std::vector<const ZoneConfig*> RolloutProcedure::list_configs(const MovedZone& zone, Side side) {
   return side == Side::planned ? std::vector{&zone.planned} : zone.list_running_zones();
+}
+
+std::set<AreaId> RolloutProcedure::list_left_areas(const MovedZone& zone, Side side) {
+  return side == Side::planned ? zone.list_former_areas() : std::set{zone.planned.area};
 }
 
 RolloutProcedure::AreaZones RolloutProcedure::group_zones(Side side) const {
@@ -119,10 +148,82 @@ std::vector<OrderBatch> RolloutProcedure::make_ownership_batches(Side side, Orde
   return batches;
 }
 
+OrderBatch RolloutProcedure::make_barrier_batch(AreaId area, ZoneId zone) {
+  OrderBatch barrier = make_batch(area, {});
+  barrier.orders = {make_ownership_order(OrderAction::release, zone, kBarrierOwnershipId)};
+  barrier.needs_concerned_substations = false;
+  return barrier;
+}
+
+bool RolloutProcedure::has_adopted_zone() {
+  return std::ranges::any_of(zones_, [&](const MovedZone& zone) {
+    return std::ranges::any_of(fetch_masters(zone.planned.area),
+                               [&](const auto& master) { return is_armed(master.second, zone.planned); });
+  });
+}
+
+bool RolloutProcedure::confirm_adoption() {
+  if (!has_adopted_zone()) {
+    return false;
+  }
+  // A master may have missed a `revoke`, or an order that was given since.
+  std::vector<OrderBatch> barriers;
+  for (const auto& [area, zones] : group_zones(Side::planned)) {
+    barriers.push_back(make_barrier_batch(area, zones.front()->id));
+    barriers.back().masters = make_batch(area, zones).masters;
+  }
+  confirm_batches(port_, options_.key, options_.timeout, std::move(barriers),
+                  [&](AreaId area, const OrderState& confirming) {
+                    for (auto& [master, state] : masters_.at(area)) {
+                      state = runs_zones(state, group_zones(Side::planned).at(area)) ? confirming : state;
+                    }
+                  });
+  return has_adopted_zone();
+}
+
+bool RolloutProcedure::has_foreign_release() {
+  if (state_.began_at != Timestamp{}) {
+    return false;
+  }
+  for (const auto& [area, zones] : group_zones(Side::running)) {
+    const auto has_release = [&zones = zones](const auto& master) {
+      return std::ranges::any_of(zones, [&](const ZoneConfig* zone) {
+        const OperatorOrder* order = find_setting_order(
+            master.second, make_ownership_order(OrderAction::release, zone->id, zone->ownership_id.value_or(0)));
+        return order != nullptr && order->action == OrderAction::release;
+      });
+    };
+    if (!fetch_masters(area).empty() && std::ranges::all_of(fetch_masters(area), has_release)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+void RolloutProcedure::check_state_is_complete() {
+  if (!options_.skips_block_check && (options_.is_state_copied || has_foreign_release())) {
+    throw UnconfirmedError(
+        "the rollout began in another copy of this directory, which may have saved blocks that no master has. Use that "
+        "copy; or pass --skip-block-check to `commit` or `abort`, and give the blocks since `begin` again");
+  }
+}
+
 void RolloutProcedure::save_phase(RolloutPhase phase, bool accepts_orders) {
   state_.phase = phase;
   state_.accepts_orders = accepts_orders;
   options_.save_state(state_);
+}
+
+bool RolloutProcedure::is_redundant_copy(const OperatorOrder& order) const {
+  const auto has_area_order = [&](AreaId area) {
+    const OperatorOrder* source = state_.find_order({.area = area, .action = order.action});
+    return source != nullptr && (is_inhibiting(source->action) || source->issued_at >= order.issued_at);
+  };
+  return std::ranges::any_of(zones_, [&](const MovedZone& zone) {
+    return zone.planned.ownership_id == order.ownership_id &&
+           (is_reversal(order.action) || (order.revision == kInheritedRevision && covers_zone(order, zone.planned) &&
+                                          std::ranges::any_of(zone.list_former_areas(), has_area_order)));
+  });
 }
 
 void RolloutProcedure::merge_settings(AreaId area, const OrderState& master, std::optional<Side> owner_side) {
@@ -132,9 +233,7 @@ void RolloutProcedure::merge_settings(AreaId area, const OrderState& master, std
   };
   for (OperatorOrder order : master.settings) {
     order.area = area;
-    const auto is_own_copy = [&](const MovedZone& zone) { return zone.planned.ownership_id == order.ownership_id; };
-    if (!concerns_moved_zone(order, zones_) ||
-        (owner_side != Side::running && std::ranges::any_of(zones_, is_own_copy))) {
+    if (sets_ownership(order.action) || !concerns_moved_zone(order, zones_) || is_redundant_copy(order)) {
       continue;
     }
     if ((owner != nullptr && concerns_substation(order, owner->zones, std::nullopt)) ||
@@ -196,7 +295,7 @@ std::optional<OperatorOrder> RolloutProcedure::find_inhibition(const OperatorOrd
     }
   }
   // The zone takes along the orders on the areas that it leaves. The planned area's older orders never covered it.
-  for (const AreaId left_area : side == Side::planned ? zone.list_former_areas() : std::set{zone.planned.area}) {
+  for (const AreaId left_area : list_left_areas(zone, side)) {
     const OperatorOrder* area_order = state_.find_order({.area = left_area, .action = setting.action});
     if (setting.scope == OrderScope::zone && left_area != config.area && area_order != nullptr &&
         is_inhibiting(area_order->action) && (side == Side::planned || area_order->issued_at >= state_.began_at)) {
@@ -204,6 +303,42 @@ std::optional<OperatorOrder> RolloutProcedure::find_inhibition(const OperatorOrd
     }
   }
   return std::nullopt;
+}
+
+std::optional<OperatorOrder> RolloutProcedure::find_reversal(const OperatorOrder& inhibition, const MovedZone& zone,
+                                                             const ZoneConfig& config, Side side) const {
+  std::set<AreaId> left_areas = list_left_areas(zone, side);
+  left_areas.erase(config.area);
+  for (const OperatorOrder& saved : state_.orders) {
+    if (saved.action != get_reversal(inhibition.action) || saved.issued_at < inhibition.issued_at) {
+      continue;
+    }
+    if (saved.scope == OrderScope::area) {
+      if (inhibition.revision == kInheritedRevision && left_areas.contains(saved.area)) {
+        return narrow_area_order(saved, config.id);
+      }
+    } else if (saved.scope == inhibition.scope &&
+               (have_same_setting(saved, inhibition) || is_inherited(saved, inhibition, config, side))) {
+      return saved;
+    }
+  }
+  return std::nullopt;
+}
+
+void RolloutProcedure::add_area_orders(OrderBatch& batch) const {
+  for (const OperatorOrder& saved : state_.orders) {
+    const auto lacks_order = [&](const auto& master) {
+      const OperatorOrder* held = find_setting_order(master.second, saved);
+      return held == nullptr || !is_inhibiting(held->action);
+    };
+    const OperatorOrder* latest = find_latest_order(batch, saved, /*is_inhibition_only=*/false);
+    if (saved.scope == OrderScope::area && saved.area == batch.area && is_inhibiting(saved.action) &&
+        state_.began_at != Timestamp{} && saved.issued_at >= state_.began_at &&
+        std::ranges::any_of(batch.masters, lacks_order) &&
+        (latest == nullptr || is_inhibiting(latest->action) || latest->issued_at <= saved.issued_at)) {
+      batch.orders.push_back({.action = saved.action, .reason = quote_order(saved).reason});
+    }
+  }
 }
 
 void RolloutProcedure::add_setting_orders(const MovedZone& zone, const ZoneConfig& config, Side side,
@@ -217,19 +352,22 @@ void RolloutProcedure::add_setting_orders(const MovedZone& zone, const ZoneConfi
   for (OperatorOrder& setting : settings) {
     setting.zone_generation = setting.scope == OrderScope::zone ? config.generation.value_or(0) : 0;
     const auto is_same_setting = [&](const OperatorOrder& order) { return have_same_setting(order, setting); };
-    const auto is_in_force = [&](const auto& master) {
-      const auto order = std::ranges::find_if(master.second.settings, is_same_setting);
-      return order != master.second.settings.end() && is_inhibiting(order->action);
-    };
-    const std::optional<OperatorOrder> inhibition = find_inhibition(setting, zone, config, side);
-    if (std::ranges::any_of(batch.orders, is_same_setting) ||
-        (inhibition ? inhibition->location && targets_other_plant(*inhibition, area_zones)
-                    : std::ranges::none_of(batch.masters, is_in_force))) {
+    std::optional<OperatorOrder> source = find_inhibition(setting, zone, config, side);
+    if (is_adopted_) {
+      // The area's own orders count. They include the copies of the first commit, and the reversals of those.
+      const OperatorOrder* latest = find_latest_order(batch, setting, /*is_inhibition_only=*/false);
+      source = source && (latest == nullptr || latest->issued_at < source->issued_at) ? source : std::nullopt;
+    } else if (const OperatorOrder* in_force = find_latest_order(batch, setting, /*is_inhibition_only=*/true);
+               !source && in_force != nullptr) {
+      source = find_reversal(*in_force, zone, config, side);
+    }
+    if (!source || std::ranges::any_of(batch.orders, is_same_setting) ||
+        (is_inhibiting(source->action) && source->location && targets_other_plant(*source, area_zones))) {
       continue;
     }
-    setting.action = inhibition ? setting.action : get_reversal(setting.action);
-    setting.reason = inhibition ? quote_order(*inhibition).reason : setting.reason;
-    setting.revision = inhibition ? inhibition->revision : 0;
+    setting.action = source->action;
+    setting.reason = quote_order(*source).reason;
+    setting.revision = is_inhibiting(source->action) ? source->revision : 0;
     setting.location = find_target_location(setting, area_zones);
     setting.ownership_id = config.ownership_id.value_or(0);
     batch.orders.push_back(setting);
@@ -238,13 +376,15 @@ void RolloutProcedure::add_setting_orders(const MovedZone& zone, const ZoneConfi
 
 void RolloutProcedure::arm_zones(Side side, RolloutPhase phase) {
   std::vector<OrderBatch> adoptions = make_ownership_batches(side, OrderAction::adopt);
-  const auto ignore_state = [](AreaId, const OrderState&) {};
   if (state_.phase != phase) {
-    // These add the blocks that an area has accepted without confirming them.
-    merge_answering_areas(state_.phase == RolloutPhase::planned ? std::optional(Side::running) : std::nullopt);
+    if (!is_adopted_) {
+      // These add the blocks that an area has accepted without confirming them.
+      merge_answering_areas(state_.phase == RolloutPhase::planned ? std::optional(Side::running) : std::nullopt);
+    }
     std::vector<OrderBatch> batches = adoptions;
     for (OrderBatch& batch : batches) {
       batch.orders.clear();
+      add_area_orders(batch);
       for (const MovedZone& zone : zones_) {
         for (const ZoneConfig* config : list_configs(zone, side)) {
           if (config->area == batch.area) {
@@ -253,13 +393,28 @@ void RolloutProcedure::arm_zones(Side side, RolloutPhase phase) {
         }
       }
     }
-    confirm_batches(port_, options_.key, options_.timeout, std::move(batches), ignore_state);
+    confirm_batches(port_, options_.key, options_.timeout, std::move(batches), [](AreaId, const OrderState&) {});
     save_phase(phase, false);
   }
-  confirm_batches(port_, options_.key, options_.timeout, std::move(adoptions), ignore_state);
+  confirm_arming(side, std::move(adoptions));
+}
+
+void RolloutProcedure::confirm_arming(Side side, std::vector<OrderBatch> adoptions) {
+  std::map<AreaId, OrderState> results;
+  confirm_batches(port_, options_.key, options_.timeout, std::move(adoptions),
+                  [&](AreaId area, const OrderState& master) { results[area] = master; });
+  for (const auto& [area, zones] : group_zones(side)) {
+    for (const ZoneConfig* zone : zones) {
+      if (!is_armed(results[area], *zone)) {
+        throw UnconfirmedError(
+            fmt::format(R"(area {} does not arm the zone "{}" after its `adopt`)", to_underlying(area), zone->name));
+      }
+    }
+  }
 }
 
 void RolloutProcedure::begin_rollout() {
+  check_state_is_complete();
   if (state_.phase == RolloutPhase::released) {
     return;
   }
@@ -271,9 +426,7 @@ void RolloutProcedure::begin_rollout() {
   const bool stops_all_trips = std::ranges::all_of(batches, &OrderBatch::needs_concerned_substations);
   for (const auto& [area, zone] : list_source_areas()) {
     if (std::ranges::count(batches, area, &OrderBatch::area) == 0) {
-      OrderBatch& barrier = batches.emplace_back(make_batch(area, {}));
-      barrier.orders = {make_ownership_order(OrderAction::release, zone, kBarrierOwnershipId)};
-      barrier.needs_concerned_substations = false;
+      batches.push_back(make_barrier_batch(area, zone));
     }
   }
   state_.began_at = port_.read_time();
@@ -288,7 +441,16 @@ void RolloutProcedure::commit_rollout() {
   if (state_.phase == RolloutPhase::restoring) {
     throw UnconfirmedError("`wabp rollout abort` was interrupted");
   }
-  if (state_.phase == RolloutPhase::planned && options_.skips_release) {
+  is_adopted_ = (state_.phase != RolloutPhase::adopting || options_.is_state_copied) && confirm_adoption();
+  if (is_adopted_) {
+    if (options_.is_state_copied) {
+      state_.orders.clear();  // The first commit may have had the reversal of any of them.
+    }
+    arm_zones(Side::planned, RolloutPhase::adopting);
+    return;
+  }
+  check_state_is_complete();
+  if (state_.phase == RolloutPhase::planned && options_.skips_block_check) {
     merge_initial_shadow_modes();
   } else if (state_.phase == RolloutPhase::planned) {
     // Releases no zone unless its new area can adopt it.
@@ -299,17 +461,13 @@ void RolloutProcedure::commit_rollout() {
 }
 
 void RolloutProcedure::abort_rollout() {
-  // A copy of the directory may have committed the zones.
-  const auto is_adopted = [&](const MovedZone& zone) {
-    return std::ranges::any_of(fetch_masters(zone.planned.area), [&](const auto& master) {
-      const ZoneOwnership* ownership = find_ownership(master.second, zone.planned);
-      return ownership != nullptr && ownership->inhibition.value_or(Alarm::shadow_mode) == Alarm::shadow_mode;
-    });
-  };
+  check_state_is_complete();
+  const bool is_released = has_foreign_release();
   if (state_.began_at == Timestamp{}) {
     state_.began_at = port_.read_time();
   }
-  if (state_.phase == RolloutPhase::adopting || std::ranges::any_of(zones_, is_adopted)) {
+  // A copy of the directory may have committed the zones.
+  if (state_.phase == RolloutPhase::adopting || has_adopted_zone()) {
     std::vector<OrderBatch> batches = make_ownership_batches(Side::planned, OrderAction::revoke);
     for (OrderBatch& batch : batches) {
       // A substation that has the running files again serves the zone for its former area only.
@@ -322,7 +480,7 @@ void RolloutProcedure::abort_rollout() {
                     [&](AreaId area, const OrderState& master) { merge_settings(area, master, Side::planned); });
     save_phase(RolloutPhase::released, false);
   }
-  if (state_.phase == RolloutPhase::planned) {
+  if (state_.phase == RolloutPhase::planned && !is_released) {
     // The zones may not be released, so a copy of a block could replace an unblock that is confirmed meanwhile.
     save_phase(RolloutPhase::restoring, false);
   }

@@ -10,10 +10,12 @@ namespace wabp {
 struct RolloutOptions {
   OperatorKey key;
   Duration timeout = kDefaultOrderTimeout;
-  /// A commit neither releases the zones nor needs their former areas.
-  bool skips_release = false;
+  /// A commit neither releases the zones nor needs their former areas, and no step needs the state of `begin`.
+  bool skips_block_check = false;
   /// Stores the state durably.
   std::function<void(const RolloutState&)> save_state = [](const RolloutState&) {};
+  /// The state is from a copy of the file in which orders are saved.
+  bool is_state_copied = false;
 };
 
 /// One run of `wabp rollout begin`, `commit` or `abort`. docs/changes.md states the steps, and
@@ -38,6 +40,8 @@ class RolloutProcedure {
 
   const MasterConfig* find_area(Side side, AreaId area) const;
   static std::vector<const ZoneConfig*> list_configs(const MovedZone& zone, Side side);
+  /// Returns the areas that `zone` leaves when it is armed on `side`.
+  static std::set<AreaId> list_left_areas(const MovedZone& zone, Side side);
   AreaZones group_zones(Side side) const;
   /// Returns the areas of the running files that may hold an order on a moved zone, each with one such zone.
   std::map<AreaId, ZoneId> list_source_areas() const;
@@ -46,8 +50,21 @@ class RolloutProcedure {
   /// Returns an empty batch for the masters of `area` that run `zones`. Throws if there is none.
   OrderBatch make_batch(AreaId area, const std::vector<const ZoneConfig*>& zones);
   std::vector<OrderBatch> make_ownership_batches(Side side, OrderAction action);
+  /// Returns a batch whose confirmation only makes a master merge the orders of a write quorum.
+  OrderBatch make_barrier_batch(AreaId area, ZoneId zone);
+
+  /// Returns whether a master has adopted a zone in its planned area.
+  bool has_adopted_zone();
+  /// The same, for a master that has merged the orders of a write quorum. Updates `masters_` with its state.
+  bool confirm_adoption();
+  /// Returns whether a zone is released although the state records no `begin`.
+  bool has_foreign_release();
+  /// Throws if another copy of the directory may have saved orders that the state lacks.
+  void check_state_is_complete();
 
   void save_phase(RolloutPhase phase, bool accepts_orders);
+  /// Returns whether a commit of this rollout signed `order` for a reversal, or for an area's order in the state.
+  bool is_redundant_copy(const OperatorOrder& order) const;
   /// Merges the settings of `area` into the state. Its reversals count only for plant that it has on `owner_side`.
   void merge_settings(AreaId area, const OrderState& master, std::optional<Side> owner_side);
   void merge_answering_areas(std::optional<Side> owner_side);
@@ -59,15 +76,24 @@ class RolloutProcedure {
   /// Returns the order that inhibits `setting`, whose target belongs to `config`, which is one of `zone` on `side`.
   std::optional<OperatorOrder> find_inhibition(const OperatorOrder& setting, const MovedZone& zone,
                                                const ZoneConfig& config, Side side) const;
+  /// Returns an operator's order that is no earlier than `inhibition`, which a master has in force, and ends it.
+  std::optional<OperatorOrder> find_reversal(const OperatorOrder& inhibition, const MovedZone& zone,
+                                             const ZoneConfig& config, Side side) const;
+  /// Adds the block and shadow mode of the batch's area that were saved since `begin`, unless its masters have them.
+  void add_area_orders(OrderBatch& batch) const;
   void add_setting_orders(const MovedZone& zone, const ZoneConfig& config, Side side, OrderBatch& batch) const;
   /// Confirms the saved blocks on `side` unless `phase` has begun, and then the adoption.
   void arm_zones(Side side, RolloutPhase phase);
+  /// Confirms `adoptions`, and throws unless the confirming masters then arm the zones of `side`.
+  void confirm_arming(Side side, std::vector<OrderBatch> adoptions);
 
   OrderPort& port_;
   const RolloutFiles& files_;
   std::vector<MovedZone> zones_;
   RolloutState state_;
   RolloutOptions options_;
+  /// A commit from another copy of the directory has copied the orders, and has begun to arm the zones.
+  bool is_adopted_ = false;
   std::map<AreaId, MasterStates> masters_;
   /// Why the last master of each area did not answer.
   std::map<AreaId, std::string> errors_;

@@ -1,6 +1,7 @@
 #include "protocol/orders/rollout_state.hpp"
 
 #include <fmt/core.h>
+#include <boost/algorithm/string/predicate.hpp>
 
 #include "protocol/orders/order_table.hpp"
 
@@ -92,6 +93,28 @@ bool RolloutState::add_operator_order(OperatorOrder order, const std::vector<Mov
   return true;
 }
 
+bool RolloutFiles::lists_operator(const OperatorConfig& candidate, const OperatorOrder& order) const {
+  std::set<AreaId> areas;
+  for (const MovedZone& zone : list_moved_zones()) {
+    if (concerns_moved_zone(order, {zone})) {
+      areas.merge(zone.list_former_areas());
+      areas.insert(zone.planned.area);
+    }
+  }
+  std::map<AreaId, const AreaConfig*> latest_configs;
+  for (const std::vector<MasterConfig>* masters : {&running, &planned}) {
+    for (const MasterConfig& master : *masters) {
+      latest_configs[master.area.id] = &master.area;
+    }
+  }
+  const auto is_candidate = [&](const OperatorConfig& listed) {
+    return listed.name == candidate.name && boost::iequals(listed.public_key, candidate.public_key);
+  };
+  return std::ranges::any_of(order.scope == OrderScope::area ? std::set{order.area} : areas, [&](AreaId area) {
+    return latest_configs.contains(area) && std::ranges::any_of(latest_configs.at(area)->operators, is_candidate);
+  });
+}
+
 bool concerns_moved_zone(const OperatorOrder& order, const std::vector<MovedZone>& zones) {
   return std::ranges::any_of(zones, [&](const MovedZone& zone) {
     if (order.scope == OrderScope::area) {
@@ -107,9 +130,10 @@ OperatorOrder narrow_area_order(const OperatorOrder& order, ZoneId zone) {
   OperatorOrder narrowed{.action = order.action,
                          .scope = OrderScope::zone,
                          .target = to_underlying(zone),
+                         .issued_at = order.issued_at,
                          .operator_name = order.operator_name,
                          .reason = order.reason,
-                         .revision = order.action == OrderAction::shadow_on ? kInheritedRevision : 0};
+                         .revision = kInheritedRevision};
   prepend_reason(fmt::format("{} of area {}{}", get_name(order.action), to_underlying(order.area),
                              order.reason.empty() ? "" : ": "),
                  narrowed);

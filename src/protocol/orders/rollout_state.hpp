@@ -28,6 +28,8 @@ struct RolloutFiles {
 
   /// Returns the planned zones whose ZoneConfig::ownership_id is not the running one.
   std::vector<MovedZone> list_moved_zones() const;
+  /// Returns whether the latest files of an area in which `order` concerns a moved zone have the key of `candidate`.
+  bool lists_operator(const OperatorConfig& candidate, const OperatorOrder& order) const;
 };
 
 /// `adopting` and `restoring` begin before the first `adopt` of a commit and of an abort is signed.

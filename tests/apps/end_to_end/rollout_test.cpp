@@ -37,6 +37,44 @@ class RolloutTest : public TwoAreaTest {
     }
   }
 
+  void restore_running_files_in_place() const {
+    std::filesystem::copy(get_path("run/running/nodes"), get_path("run/nodes"),
+                          std::filesystem::copy_options::recursive | std::filesystem::copy_options::overwrite_existing);
+  }
+
+  /// Lists the planner's key in each area, and with `lists_guest` that of guest.key.
+  void write_operators(bool lists_guest) const {
+    nlohmann::json plan = nlohmann::json::parse(directory.read_file("run/plan.json"));
+    const OperatorKey guest{.name = "guest", .seed = {7}};
+    write_operator_key(get_path("guest.key"), guest);
+    for (nlohmann::json& area : plan["areas"]) {
+      area["operators"] = nlohmann::json::array();
+      for (const OperatorKey& key : {read_operator_key(get_path("run/operator.key")), guest}) {
+        if (lists_guest || key.name != guest.name) {
+          area["operators"].push_back({{"name", key.name}, {"public_key", make_operator_config(key).public_key}});
+        }
+      }
+    }
+    directory.write_file("run/plan.json", plan.dump());
+    run_program({"wabp", "plan", "--verify", get_path("run"), "--output", get_path("run")});
+  }
+
+  void expect_failed_guest_unblock(const std::string& zone) const {
+    run_program({"wabp", "unblock", get_path("run"), "--zone", zone, "--key", get_path("guest.key")}, 1);
+  }
+
+  void copy_release_060_directory() const {
+    std::filesystem::copy(WABP_SOURCE_DIRECTORY "/tests/apps/end_to_end/data/release-0.6.0-moved", directory.get_path(),
+                          std::filesystem::copy_options::recursive);
+    for (const auto& entry : std::filesystem::recursive_directory_iterator(get_path("run"))) {
+      // Git does not keep the mode of the key files.
+      std::filesystem::permissions(entry.path(), std::filesystem::perms::owner_all);
+      if (entry.path().filename() == "config.toml") {
+        replace_text(entry.path(), ":45871", ":" + get_port());
+      }
+    }
+  }
+
   void remove_logs(const std::vector<std::string>& nodes) {
     stop_nodes();
     for (const std::string& node : nodes) {
@@ -188,6 +226,112 @@ TEST_F(RolloutTest, PlanThatHasNeverRunNeedsSkipBlockCheck) {
   expect_zone_inhibition("L7", "");
 }
 
+TEST_F(RolloutTest, RejectedOrUnlistedKeySavesNoOrder) {
+  write_plan("run");
+  write_operators(/*lists_guest=*/false);
+  restart_nodes();
+  run_order("run", {"block", "--zone", "L4"}, 0);
+  exchange_tie_lines("run");
+  run_rollout("begin");
+  stop_nodes();
+  expect_failed_guest_unblock("L4");
+  restart_nodes();
+  // Only the masters know that the key is not valid yet.
+  write_operators(/*lists_guest=*/true);
+  expect_failed_guest_unblock("L4");
+  EXPECT_THAT(read_output(), testing::Not(HasSubstr("Saved for the rollout")));
+  run_rollout("commit");
+  expect_blocks(Contains("1 L4"));
+}
+
+TEST_F(RolloutTest, AbortRestoresNoRevokedOperator) {
+  write_plan("run");
+  write_operators(/*lists_guest=*/true);
+  restart_nodes();
+  run_order("run", {"block", "--zone", "L1"}, 0);
+  exchange_tie_lines("run");
+  run_rollout("begin");
+  write_operators(/*lists_guest=*/false);
+  restore_running_files_in_place();
+  restart_nodes();
+  run_rollout("abort");
+  expect_failed_guest_unblock("L1");
+  expect_blocks(ElementsAre("0 L1"));
+}
+
+TEST_F(RolloutTest, AbortArmsTheZonesAfterTheRunningFilesReplacedThePlannedOnes) {
+  start_deployment();
+  exchange_tie_lines("run");
+  run_rollout("begin");
+  stop_nodes();
+  run_order("run", {"block", "--zone", "L6"}, 0);
+  restore_running_files_in_place();
+  restart_nodes();
+  run_rollout("commit", 1);
+  EXPECT_THAT(run_rollout("abort"), testing::Not(HasSubstr("Aborted: 0 zones")));
+  expect_zone_inhibition("L4", "");
+  expect_zone_inhibition("L6", "operator_block");
+}
+
+TEST_F(RolloutTest, DirectoryFromBeforeTheRevisionArmsReleasedZonesOnlyWithSkipBlockCheck) {
+  start_deployment();
+  run_order("run", {"block", "--zone", "L6"}, 0);
+  copy_plan();
+  connect_copy();
+  exchange_tie_lines("run");
+  run_rollout("begin");
+  expect_zone_inhibition("L4", "rollout_awaits_files");
+  EXPECT_THAT(run_order("copy", {"rollout", "abort"}, 1), HasSubstr("is released"));
+  run_order("copy", {"rollout", "abort", "--skip-block-check"}, 0);
+  expect_zone_inhibition("L4", "");
+  expect_zone_inhibition("L6", "operator_block");
+  restart_nodes();
+  EXPECT_THAT(run_order("copy", {"rollout", "commit"}, 1), HasSubstr("has other files"));
+}
+
+TEST_F(RolloutTest, CopyFromAfterBeginSavesNoOrderAndArmsNothing) {
+  start_deployment();
+  exchange_tie_lines("run");
+  run_rollout("begin");
+  stop_nodes();
+  copy_plan();
+  connect_copy();
+  run_order("run", {"block", "--zone", "L4"}, 0);
+  EXPECT_THAT(run_order("copy", {"block", "--zone", "L6"}, 1), HasSubstr("is a copy of the directory"));
+  restart_nodes();
+  EXPECT_THAT(run_order("copy", {"rollout", "commit"}, 1), HasSubstr("began in another copy"));
+  run_rollout("commit");
+  run_order("copy", {"rollout", "commit"}, 0);
+  expect_blocks(ElementsAre("1 L4"));
+}
+
+TEST_F(RolloutTest, RestoredStateFileArmsNothing) {
+  start_deployment();
+  exchange_tie_lines("run");
+  run_rollout("begin");
+  stop_nodes();
+  const std::string earlier_state = directory.read_file("run/running/rollout.state");
+  run_order("run", {"block", "--zone", "L4"}, 0);
+  directory.write_file("run/running/rollout.state", earlier_state);
+  restart_nodes();
+  EXPECT_THAT(run_rollout("commit", 1), HasSubstr("began in another copy"));
+  expect_zone_inhibition("L4", "rollout_awaits_commit");
+}
+
+/// Area 7 stands for one that release 0.6.0 merged into area 1.
+TEST_F(RolloutTest, CommitNeedsTheOrdersOfAnAreaThatRelease060Removed) {
+  copy_release_060_directory();
+  restart_nodes();
+  copy_plan();
+  connect_copy();
+  for (const std::string master : {"area1-primary", "area1-standby"}) {
+    replace_text("copy/nodes/" + master + "/config.toml", "area = 0, until_revision", "area = 7, until_revision");
+  }
+  EXPECT_THAT(run_order("copy", {"rollout", "commit"}, 1), HasSubstr("may have blocks in its former area 7"));
+  expect_zone_inhibition("L4", "rollout_awaits_commit");
+  EXPECT_THAT(run_order("copy", {"rollout", "commit", "--skip-block-check"}, 0), HasSubstr("Adopted 10 zones"));
+}
+
 TEST_F(RolloutTest, DamagedStateIsAnError) {
   start_deployment();
   exchange_tie_lines("run");
@@ -201,15 +345,7 @@ TEST_F(RolloutTest, DamagedStateIsAnError) {
 /// Release 0.6.0 wrote the directory. Area 0 had blocks of L1 and L4, and was in shadow mode, when it gave L4 to area 1
 /// for L2 and L6. Never regenerate these files.
 TEST_F(RolloutTest, CommitSignsTheOrdersThatRelease060Inherited) {
-  std::filesystem::copy(WABP_SOURCE_DIRECTORY "/tests/apps/end_to_end/data/release-0.6.0-moved", directory.get_path(),
-                        std::filesystem::copy_options::recursive);
-  for (const auto& entry : std::filesystem::recursive_directory_iterator(get_path("run"))) {
-    // Git does not keep the mode of the key files.
-    std::filesystem::permissions(entry.path(), std::filesystem::perms::owner_all);
-    if (entry.path().filename() == "config.toml") {
-      replace_text(entry.path(), ":45871", ":" + get_port());
-    }
-  }
+  copy_release_060_directory();
   const nlohmann::json audit = nlohmann::json::parse(directory.read_file("expected/audit.json"));
   EXPECT_EQ(query_run({"audit"})["orders"], audit.at("orders"));
   run_program({"wabp", "plan", "--verify", get_path("run")});

@@ -34,9 +34,11 @@ class MovedZoneTest : public testing::TestWithParam<std::pair<OrderAction, Order
   }
 
   void run_step(void (RolloutProcedure::*step)()) {
-    const RolloutOptions options{operator_key, 500ms, false, [&](const RolloutState& saved) { state = saved; }};
+    const RolloutOptions options{operator_key, 500ms, skips_block_check,
+                                 [&](const RolloutState& saved) { state = saved; }, is_state_copied};
     (RolloutProcedure(*this, files, files.list_moved_zones(), state, options).*step)();
   }
+  OrderPort& get_port() { return *this; }
   void begin_rollout() { run_step(&RolloutProcedure::begin_rollout); }
   void commit_rollout() { run_step(&RolloutProcedure::commit_rollout); }
   void abort_rollout() { run_step(&RolloutProcedure::abort_rollout); }
@@ -66,6 +68,9 @@ class MovedZoneTest : public testing::TestWithParam<std::pair<OrderAction, Order
     const std::uint32_t breaker = to_underlying(line.breakers[0].terminal);
     return {order_area, is_reversal ? get_reversal(action) : action, scope,
             scope == OrderScope::area ? 0 : (scope == OrderScope::zone ? to_underlying(line.id) : breaker), now};
+  }
+  OperatorOrder make_zone_order(AreaId order_area, OrderAction action) const {
+    return {order_area, action, OrderScope::zone, to_underlying(line.id), now};
   }
   /// Returns the order's progress.
   OrderProgress apply_order(const OperatorOrder& order) {
@@ -106,6 +111,8 @@ class MovedZoneTest : public testing::TestWithParam<std::pair<OrderAction, Order
   Plan revision;
   RolloutFiles files;
   RolloutState state;
+  bool skips_block_check = false;
+  bool is_state_copied = false;
 
  private:
   OrderState fetch_state(NodeId master) override {
@@ -304,6 +311,102 @@ TEST_P(MovedZoneTest, AbortOfACommitTakesBackAnOrderOfTheNewArea) {
   deploy_files(plan);
   kill_masters(new_area);
   EXPECT_EQ(count_trips_for_fault(), get_inhibited_trip_count());
+}
+
+TEST_P(MovedZoneTest, CommitFromAnEarlierCopyLiftsNoOrder) {
+  apply_order(make_order(line.area, true));
+  begin_rollout();
+  EXPECT_TRUE(state.add_operator_order(make_order(line.area), files.list_moved_zones()));
+  deploy_files(revision);
+  commit_rollout();
+  state = {};
+  commit_rollout();
+  EXPECT_EQ(count_trips_for_fault(), get_inhibited_trip_count());
+}
+
+TEST_P(MovedZoneTest, CommitFromAnEarlierCopyRestoresNoLiftedOrder) {
+  apply_order(make_order(line.area));
+  begin_rollout();
+  const RolloutState earlier_state = state;
+  deploy_files(revision);
+  commit_rollout();
+  const auto [action, scope] = GetParam();
+  apply_order(scope == OrderScope::area && action == OrderAction::block
+                  ? make_zone_order(new_area, OrderAction::unblock)
+                  : make_order(new_area, true));
+  for (const RolloutState& copied_state : {earlier_state, RolloutState()}) {
+    state = copied_state;
+    commit_rollout();
+  }
+  EXPECT_EQ(count_trips_for_fault(), 2);
+}
+
+TEST_P(MovedZoneTest, CommitFromAnEarlierCopyRestoresNoOrderWhoseReversalWasSaved) {
+  apply_order(make_order(line.area));
+  begin_rollout();
+  const RolloutState earlier_state = state;
+  apply_order(make_order(line.area, true));
+  EXPECT_TRUE(state.add_operator_order(make_order(line.area, true), files.list_moved_zones()));
+  deploy_files(revision);
+  commit_rollout();
+  state = earlier_state;
+  is_state_copied = true;
+  commit_rollout();
+  EXPECT_EQ(count_trips_for_fault(), 2);
+}
+
+TEST_P(MovedZoneTest, AbortFromAnEarlierCopyKeepsAnOrderThatOnlyTheCommitSigned) {
+  begin_rollout();
+  EXPECT_TRUE(state.add_operator_order(make_order(line.area), files.list_moved_zones()));
+  deploy_files(revision);
+  commit_rollout();
+  state = {};
+  skips_block_check = true;
+  EXPECT_THROW(abort_rollout(), UnconfirmedError);
+  deploy_files(plan);
+  abort_rollout();
+  EXPECT_EQ(count_trips_for_fault(), get_inhibited_trip_count());
+}
+
+TEST_P(MovedZoneTest, SavedOrderOfTheNewAreaIsApplied) {
+  begin_rollout();
+  EXPECT_TRUE(state.add_operator_order(make_order(new_area), files.list_moved_zones()));
+  deploy_files(revision);
+  commit_rollout();
+  EXPECT_EQ(count_trips_for_fault(), get_inhibited_trip_count());
+}
+
+TEST_P(MovedZoneTest, AbortAppliesASavedOrderOfTheFormerArea) {
+  begin_rollout();
+  EXPECT_TRUE(state.add_operator_order(make_order(line.area), files.list_moved_zones()));
+  abort_rollout();
+  EXPECT_EQ(count_trips_for_fault(), get_inhibited_trip_count());
+}
+
+TEST_P(MovedZoneTest, SavedReversalLiftsTheCopyOfAnInterruptedCommit) {
+  apply_order(make_order(line.area));
+  begin_rollout();
+  deploy_files(revision);
+  const RolloutOptions options{operator_key, 500ms, false, [](const RolloutState&) { throw std::bad_alloc(); }};
+  EXPECT_THROW(RolloutProcedure(get_port(), files, files.list_moved_zones(), state, options).commit_rollout(),
+               std::bad_alloc);
+  EXPECT_THAT(get_status(new_master).active_orders, testing::Not(IsEmpty()));
+  EXPECT_TRUE(state.add_operator_order(make_order(line.area, true), files.list_moved_zones()));
+  commit_rollout();
+  EXPECT_EQ(count_trips_for_fault(), 2);
+}
+
+TEST_F(MovedZoneTest, CopyFromBeforeBeginArmsNothingWithoutSkipBlockCheck) {
+  begin_rollout();
+  state = {};
+  EXPECT_THROW(begin_rollout(), UnconfirmedError);
+  EXPECT_THROW(abort_rollout(), UnconfirmedError);
+  deploy_files(revision);
+  EXPECT_THROW(commit_rollout(), UnconfirmedError);
+  EXPECT_THAT(list_zones_with(new_master, Alarm::rollout_awaits_commit), ElementsAre(line.id));
+  skips_block_check = true;
+  commit_rollout();
+  EXPECT_EQ(count_trips_for_fault(), 2);
 }
 
 TEST_F(MovedZoneTest, FormerAreasLaterBlockDoesNotCoverTheZone) {

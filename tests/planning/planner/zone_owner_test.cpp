@@ -3,6 +3,7 @@
 #include "platform/runtime/udp_socket.hpp"
 #include "platform/storage/threaded_log_service.hpp"
 #include "protocol/orders/order_signature.hpp"
+#include "support/expected_failure.hpp"
 
 namespace wabp {
 namespace {
@@ -127,6 +128,40 @@ TEST_F(ZoneOwner, BegunRolloutPermitsNoOtherMove) {
   EXPECT_THAT(plan_grid({"--areas", "1"}, 2), testing::HasSubstr("a rollout has begun"));
 }
 
+TEST_F(ZoneOwner, BegunRolloutPermitsNoChangeThatAnAbortWouldUndo) {
+  move_tie_line(1);
+  directory.write_file("run/running/rollout.state", "");
+  const std::string original = directory.read_file("run/plan.json");
+  edit_plan([](Json& plan) { plan["areas"][0]["timing"]["command_deadline_ms"] = 20; });
+  EXPECT_THAT(run_planner({"--verify", get_path("run")}, 2), testing::HasSubstr("this change alters area 0"));
+  directory.write_file("run/plan.json", original);
+  edit_plan([](Json& plan) {
+    plan["zone_overrides"] = Json::parse(R"([{"zone": "L1", "settings": {"trip_delay_ms": 40}}])");
+  });
+  EXPECT_THAT(run_planner({"--verify", get_path("run")}, 2), testing::HasSubstr(R"(this change alters zone "L1")"));
+}
+
+TEST_F(ZoneOwner, RunningFilesOfARemovedAreaLoseARevokedOperator) {
+  const auto write_operators = [&](const std::vector<std::string>& names) {
+    edit_plan([&](Json& plan) {
+      for (Json& area : plan["areas"]) {
+        area["operators"] = Json::array();
+        for (const std::string& name : names) {
+          area["operators"].push_back({{"name", name}, {"public_key", std::string(64, name[0])}});
+        }
+      }
+    });
+    run_planner({"--verify", get_path("run")});
+  };
+  write_operators({"alice", "bob"});
+  plan_grid({"--areas", "1"});
+  write_operators({"alice"});
+  for (const std::string node : {"area0-primary", "area1-standby", "Dunmere"}) {
+    EXPECT_THAT(directory.read_file("run/running/nodes/" + node + "/config.toml"),
+                testing::AllOf(testing::HasSubstr("alice"), testing::Not(testing::HasSubstr("bob"))));
+  }
+}
+
 TEST_F(ZoneOwner, AddedTieLineNeedsNoRolloutAndMarksTheZoneThatGainsABreaker) {
   edit_lines("\nL9,", "\nTie,Höllental,Farrow,,110,66.1,4.0,20.0,1,yes\nL9,");
   EXPECT_THAT(plan_grid(), testing::Not(testing::HasSubstr("wabp rollout")));
@@ -155,6 +190,17 @@ TEST_F(ZoneOwner, RevisionFindsABlockInTheFormerArea) {
   order.issued_at += 1s;
   log_order(order);
   plan_grid();
+}
+
+// See journal/bugs/block-check-read-a-stale-log.md.
+TEST_F(ZoneOwner, RevisionFindsABlockOfAStoppedLoopbackMasterThatRanElsewhere) {
+  log_order({.area = AreaId{0}, .scope = OrderScope::zone, .target = to_underlying(read_tie_line().id)});
+  std::filesystem::rename(get_path("run/nodes/area0-primary/data"), get_path("relocated"));
+  edit_lines("\nL4,", "\nRenamed,");
+  EXPECT_THAT(
+      describe_wait_status(start_program({"wabp", "plan", grid_path, "--output", get_path("run")}).wait_for_exit()),
+      has_known_bug("the block check takes a relocated log for an area that has never run", "exited with status 2",
+                    "exited with status 0"));
 }
 
 TEST_F(ZoneOwner, RevisionFindsABlockInAnAreaThatIsBeingMerged) {

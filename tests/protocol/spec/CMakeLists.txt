@@ -85,6 +85,12 @@ endforeach()
 add_negative_control(rollout SKIP_DISK_QUORUM has_blocked_trip)
 add_negative_control(rollout REACH_MOVED_BLOCK is_reached)
 
+add_test(NAME spec.rollout_copy COMMAND ${spec_directory}/check.sh ${spec_directory}/rollout_copy.pml)
+foreach(rule VERIFICATION REVERSAL_SOURCE ORIGIN_CHECK RELEASE_CHECK COPY_MERGE)
+  add_negative_control(rollout_copy SKIP_${rule} has_blocked_trip)
+endforeach()
+add_negative_control(rollout_copy SKIP_ADOPTION_CHECK is_left_blocked)
+
 add_test(NAME spec.succession COMMAND ${spec_directory}/check.sh ${spec_directory}/succession.pml)
 foreach(rule INHERITANCE GENERATION COPY COPY_CONFIRMATION OWN_AREA_ORDERS OWN_AREA_RECOVERY)
   add_negative_control(succession SKIP_${rule} has_blocked_trip)

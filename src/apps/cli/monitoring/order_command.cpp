@@ -36,17 +36,40 @@ MasterClients find_order_masters(const OrderOptions& options) {
   return masters;
 }
 
-/// Returns whether the rollout of `path` has saved `order`. Waits for a running `wabp rollout` first.
-bool save_order_in_rollout(const std::string& path, OperatorOrder order) {
+enum class SaveResult : std::uint8_t { saved, not_applicable, unknown_operator, copied_directory };
+
+/// Waits for a running `wabp rollout` first.
+SaveResult save_order_in_rollout(const std::string& path, OperatorOrder order, const OperatorKey& key) {
   const RolloutDirectory directory(path);
   // It must be later than the copies that an interrupted command has signed in the meantime.
   order.issued_at = read_system_time();
   RolloutState state = directory.read_state();
   if (!state.add_operator_order(order, directory.get_files().list_moved_zones())) {
-    return false;
+    return SaveResult::not_applicable;
+  }
+  // The commit signs it with another key, so no master can verify it later.
+  if (!directory.get_files().lists_operator(make_operator_config(key), order)) {
+    return SaveResult::unknown_operator;
+  }
+  if (directory.is_state_copied()) {
+    return SaveResult::copied_directory;
   }
   directory.write_state(state);
-  return true;
+  return SaveResult::saved;
+}
+
+ExitStatus report_saved_order(const OperatorOrder& order, const OrderReport& report) {
+  if (!report.is_confirmed && order.scope == OrderScope::area && is_reversal(order.action)) {
+    fmt::print(
+        "NOT confirmed by the area: give the order again. The zones that leave it no longer inherit its mode.\n");
+    return ExitStatus::violation;
+  }
+  fmt::print("Saved for the rollout: its zones trip nothing until `commit` or `abort` has applied the order.\n");
+  if (report.is_confirmed || order.scope == OrderScope::zone) {
+    return ExitStatus::success;
+  }
+  fmt::print("NOT confirmed for the zones that do not move.\n");
+  return ExitStatus::violation;
 }
 
 OrderReport send_order(const OrderOptions& options, const OperatorKey& key, OperatorOrder& order) {
@@ -83,14 +106,18 @@ ExitStatus send_orders(const OrderOptions& options) {
   OperatorOrder order;
   OrderReport report = send_order(options, key, order);
   // A reversal may be confirmed by an area that has given up its target, while a rollout still has the block.
-  if (is_setting(order.action) && (!report.is_confirmed || report.is_moved || !is_inhibiting(order.action)) &&
+  if (is_setting(order.action) && !report.is_rejected &&
+      (!report.is_confirmed || report.is_moved || !is_inhibiting(order.action)) &&
       (had_begun_rollout || RolloutDirectory::has_begun_rollout(options.path))) {
-    if (save_order_in_rollout(options.path, order)) {
-      fmt::print("Saved for the rollout: its zones trip nothing until `commit` or `abort` has applied the order.\n");
-      if (report.is_confirmed || order.scope == OrderScope::zone) {
-        return ExitStatus::success;
-      }
-      fmt::print("NOT confirmed for the zones that do not move.\n");
+    const SaveResult result = save_order_in_rollout(options.path, order, key);
+    if (result == SaveResult::saved) {
+      return report_saved_order(order, report);
+    }
+    if (result != SaveResult::not_applicable) {
+      fmt::print("NOT confirmed: the order concerns a zone that is changing area, and {}.\n",
+                 result == SaveResult::unknown_operator
+                     ? fmt::format(R"(the plan does not list the key of "{}" for its areas)", key.name)
+                     : fmt::format("{} is a copy of the directory in which the rollout began", options.path));
       return ExitStatus::violation;
     }
     if (!RolloutDirectory::has_begun_rollout(options.path)) {

@@ -94,12 +94,13 @@ DirectoryUpdate update_directory(const PlanArguments& arguments, const Plan* pre
     return {changes + "Dry run: nothing was written.\n"};
   }
   arguments.planner.report_progress("writing plan.json, report.html and the nodes' files to " + directory.string());
+  const std::vector<MasterDaemonConfig> primary_configs = make_primary_configs(plan, update);
   if (needs_rollout) {
-    stage_running_files(existing, directory, arguments.change->get_transaction());
+    stage_running_files(existing, primary_configs, plan.registry, directory, arguments.change->get_transaction());
   }
   write_plan_reports(plan, assessment, directory, arguments.change->get_transaction());
   write_file_atomically(arguments.change->get_transaction().stage_path(directory / kPointListFileName),
-                        format_point_list(make_primary_configs(plan, update)));
+                        format_point_list(primary_configs));
   update.write_files(arguments.change->get_transaction());
   return {changes, needs_rollout};
 }

@@ -12,8 +12,10 @@ namespace wabp {
 bool plan_rollout(const ExistingNodes& existing, const Plan* previous, const std::filesystem::path& directory,
                   Plan& plan);
 
-/// Keeps the files of the `existing` nodes in the running directory, unless there is one.
-void stage_running_files(const ExistingNodes& existing, const std::filesystem::path& directory,
+/// Keeps the files of the `existing` nodes in the running directory, unless there is one. Gives the files there the
+/// operators of `planned_masters`, which has one master of each area.
+void stage_running_files(const ExistingNodes& existing, const std::vector<MasterDaemonConfig>& planned_masters,
+                         const IdRegistry& registry, const std::filesystem::path& directory,
                          DirectoryTransaction& transaction);
 
 }  // namespace wabp
