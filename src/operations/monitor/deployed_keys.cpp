@@ -37,7 +37,8 @@ KeyRingDigests fetch_key_ring_digests(const MasterClients& masters) {
   return digests;
 }
 
-std::optional<std::string> find_deployment_error(const KeyRingDigests& accepted, const KeyRingDigests& reported) {
+std::optional<std::string> find_deployment_error(const KeyRingDigests& accepted, const KeyRingDigests& reported,
+                                                 bool needs_every_node) {
   std::vector<std::string> outdated_nodes;
   std::vector<std::string> unreported_nodes;
   for (const auto& [name, digests] : accepted) {
@@ -46,6 +47,14 @@ std::optional<std::string> find_deployment_error(const KeyRingDigests& accepted,
     } else if (!std::ranges::includes(digests, entry->second)) {
       outdated_nodes.push_back(name);
     }
+  }
+  if (!needs_every_node) {
+    return outdated_nodes.empty()
+               ? std::nullopt
+               : std::optional(fmt::format(
+                     "these nodes run with other keys than this directory has: {}. If it is an outdated copy, use the "
+                     "current one; otherwise deploy its files first, or pass --skip-deployment-check",
+                     format_node_names(outdated_nodes)));
   }
   if (!outdated_nodes.empty()) {
     return fmt::format(
@@ -63,13 +72,14 @@ std::optional<std::string> find_deployment_error(const KeyRingDigests& accepted,
 
 }  // namespace
 
-void check_deployed_keys(const MasterClients& masters, const KeyRingDigests& accepted) {
-  if (!find_deployment_error(accepted, fetch_key_ring_digests(masters))) {
+void check_deployed_keys(const MasterClients& masters, const KeyRingDigests& accepted, bool needs_every_node) {
+  if (!find_deployment_error(accepted, fetch_key_ring_digests(masters), needs_every_node)) {
     return;
   }
   // A process that has just started appears only after its heartbeat and the master's next sample of its status.
   std::this_thread::sleep_for(5 * kStatusInterval);
-  if (const std::optional<std::string> error = find_deployment_error(accepted, fetch_key_ring_digests(masters))) {
+  if (const std::optional<std::string> error =
+          find_deployment_error(accepted, fetch_key_ring_digests(masters), needs_every_node)) {
     throw InputError(*error);
   }
 }

@@ -121,6 +121,41 @@ TEST_F(RollingChange, ARotationRoundWaitsForEveryNodeToRunThePreviousOne) {
   expect_no_missed_fault();
 }
 
+TEST_F(RollingChange, RotationIsRefusedInADirectoryWithOutdatedKeys) {
+  std::filesystem::copy(get_path("run"), get_path("backup"), std::filesystem::copy_options::recursive);
+  for (const char* round : {"add", "swap", "remove"}) {
+    run_program({"wabp", "rotate-keys", round, get_path("run"), "--skip-deployment-check"});
+  }
+  start_storm();
+  for (const auto& node : std::filesystem::directory_iterator(get_path("backup/nodes"))) {
+    std::filesystem::rename(node.path() / "keys.toml", get_path("run/nodes") / node.path().filename() / "keys.toml");
+  }
+  run_program({"wabp", "rotate-keys", "add", get_path("run")}, 2);
+  EXPECT_THAT(read_output(), testing::HasSubstr("run with other keys than this directory has: area0-primary"));
+}
+
+TEST_F(RollingChange, RotationIsRefusedIfThePlanLacksAPeerOfAKeyFile) {
+  KeyRing keys = read_key_file(get_key_path(NodeId{}));
+  keys.push_back({NodeId{900}, keys.front().key});
+  write_key_file(get_key_path(NodeId{}), keys);
+  run_program({"wabp", "rotate-keys", "add", get_path("run")}, 2);
+  EXPECT_THAT(read_output(), testing::HasSubstr("has a key for the peer with id = 900"));
+  EXPECT_EQ(read_key_file(get_key_path(NodeId{})), keys);
+}
+
+TEST_F(RollingChange, RemoveCompletesARotationOnlyAfterAnOddNumberOfSwaps) {
+  for (const int swap_count : {0, 1, 2}) {
+    const std::size_t offset = read_output().size();
+    std::vector<std::string> rounds(swap_count + 2, "swap");
+    rounds.front() = "add";
+    rounds.back() = "remove";
+    for (const std::string& round : rounds) {
+      run_program({"wabp", "rotate-keys", round, get_path("run"), "--skip-deployment-check"});
+    }
+    EXPECT_THAT(read_output().substr(offset), testing::HasSubstr(swap_count == 1 ? "completes" : "CANCELLED"));
+  }
+}
+
 TEST_F(RollingChange, ARotationRoundIsRefusedIfNoMasterAnswers) {
   run_program({"wabp", "rotate-keys", "add", get_path("run")});
   run_program({"wabp", "rotate-keys", "swap", get_path("run")}, 2);
