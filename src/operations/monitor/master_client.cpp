@@ -28,8 +28,13 @@ class HttpStatusError : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
-SocketAddress find_http_address(const MasterDaemonConfig& config) {
-  const auto published = read_published_address(config.runtime.data_directory);
+class OtherNodeError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+/// Prefers the `published` address to the configured one.
+SocketAddress find_http_address(const MasterDaemonConfig& config, const std::optional<SocketAddress>& published) {
   SocketAddress address = published ? *published : resolve_address(config.admin.listen_address);
   if (address.port == 0) {
     throw std::runtime_error("not running on this machine, and admin.listen_address has no fixed port");
@@ -91,7 +96,7 @@ OrderedJson MasterClient::fetch_status() const {
 }
 
 std::optional<MasterProgress> MasterClient::read_progress(const OrderedJson& status) const {
-  const bool is_running_here = read_published_address(config_.runtime.data_directory).has_value();
+  const bool is_running_here = read_own_published_address().has_value();
   is_running_elsewhere_ = !is_running_here && (!status.contains("error") || status.contains("running"));
   if (!status.contains("history_complete")) {
     return std::nullopt;
@@ -109,7 +114,8 @@ std::optional<MasterProgress> MasterClient::read_progress(const OrderedJson& sta
 }
 
 bool MasterClient::is_log_local() const {
-  return !is_running_elsewhere_ && ::access((config_.runtime.data_directory / kLogFileNames[0]).c_str(), R_OK) == 0;
+  return !is_running_elsewhere_ && !is_directory_foreign_ &&
+         ::access((config_.runtime.data_directory / kLogFileNames[0]).c_str(), R_OK) == 0;
 }
 
 LogPage MasterClient::read_page(const PageQuery& query) const {
@@ -160,10 +166,41 @@ OrderedJson MasterClient::post_orders(std::span<const SignedOrder> orders) const
   return answer;
 }
 
+std::optional<SocketAddress> MasterClient::read_own_published_address() const {
+  return is_directory_foreign_ ? std::nullopt : read_published_address(config_.runtime.data_directory);
+}
+
 OrderedJson MasterClient::fetch_verified_status() const {
-  OrderedJson status = OrderedJson::parse(fetch_body(kStatusPath), nullptr, /*allow_exceptions=*/false);
+  const std::optional<SocketAddress> published = read_published_address(config_.runtime.data_directory);
+  if (!published) {
+    return fetch_status_from(find_http_address(config_, std::nullopt));
+  }
+  try {
+    OrderedJson status = fetch_status_from(find_http_address(config_, published));
+    is_directory_foreign_ = false;
+    return status;
+  } catch (const OtherNodeError&) {
+    is_directory_foreign_ = true;
+    if (resolve_address(config_.admin.listen_address).port == 0) {
+      throw;
+    }
+    return fetch_status_from(find_http_address(config_, std::nullopt));
+  } catch (const HttpStatusError&) {
+    // Another node refuses this master's token before it tells its name.
+    const SocketAddress configured = resolve_address(config_.admin.listen_address);
+    if (configured.port == 0 || find_http_address(config_, std::nullopt) == find_http_address(config_, published)) {
+      throw;
+    }
+    OrderedJson status = fetch_status_from(find_http_address(config_, std::nullopt));
+    is_directory_foreign_ = true;
+    return status;
+  }
+}
+
+OrderedJson MasterClient::fetch_status_from(const SocketAddress& address) const {
+  OrderedJson status = OrderedJson::parse(send_request(address, kStatusPath, ""), nullptr, /*allow_exceptions=*/false);
   if (!status.contains("name") || status["name"] != get_name()) {
-    throw std::runtime_error(fmt::format("another node answers at {}", to_string(find_http_address(config_))));
+    throw OtherNodeError(fmt::format("another node answers at {}", to_string(address)));
   }
   // After a package upgrade, masters of an earlier release may still run.
   for (const char* key : kTerminalListKeys) {
@@ -173,7 +210,12 @@ OrderedJson MasterClient::fetch_verified_status() const {
 }
 
 std::string MasterClient::fetch_body(const std::string& target, const std::string& request_body) const {
-  const std::string url = "http://" + to_string(find_http_address(config_));
+  return send_request(find_http_address(config_, read_own_published_address()), target, request_body);
+}
+
+std::string MasterClient::send_request(const SocketAddress& address, const std::string& target,
+                                       const std::string& request_body) const {
+  const std::string url = "http://" + to_string(address);
   httplib::Client client(url);
   client.set_connection_timeout(kRequestTimeout);
   client.set_read_timeout(kRequestTimeout);

@@ -4,6 +4,7 @@
 #include <list>
 
 #include "operations/history/decision_record.hpp"
+#include "platform/runtime/socket_address.hpp"
 #include "protocol/orders/order_state.hpp"
 
 namespace wabp {
@@ -67,12 +68,19 @@ class MasterClient {
   bool has_retired_area = false;
 
  private:
+  std::optional<SocketAddress> read_own_published_address() const;
+  /// Tries the address in the data directory, and the configured one if another node answers there.
   OrderedJson fetch_verified_status() const;
+  OrderedJson fetch_status_from(const SocketAddress& address) const;
   /// Uses POST if there is a `request_body`.
   std::string fetch_body(const std::string& target, const std::string& request_body = "") const;
+  std::string send_request(const SocketAddress& address, const std::string& target,
+                           const std::string& request_body) const;
 
   /// Set by read_progress(). If true, a log on this machine is an outdated copy.
   mutable std::atomic<bool> is_running_elsewhere_ = false;
+  /// Set by fetch_verified_status(). If true, another node of this machine has the path of the data directory.
+  mutable std::atomic<bool> is_directory_foreign_ = false;
   MasterDaemonConfig config_;
   AreaCatalog catalog_{config_};
 };

@@ -94,6 +94,26 @@ TEST_F(AdminService, StatusCombinesBothMasters) {
   EXPECT_TRUE(area["unprotected_zones"].empty());
 }
 
+TEST_F(AdminService, MasterWithTheDataDirectoryOfALocalOneAnswersAtItsConfiguredAddress) {
+  start_master(primary, make_status(true));
+  start_master(standby, make_status(false));
+  MasterDaemonConfig remote = standby;
+  remote.admin.listen_address = to_string(read_published_address(standby.runtime.data_directory).value());
+  remote.runtime.data_directory = primary.runtime.data_directory;
+  std::ofstream(primary.runtime.data_directory / kLogFileNames[0], std::ios::app).flush();
+  const MasterClient client(remote);
+  const OrderedJson status = client.fetch_status();
+  EXPECT_FALSE(status.contains("error")) << status;
+  client.read_progress(status);
+  EXPECT_FALSE(client.is_log_local());
+  EXPECT_NO_THROW(client.fetch_order_state());
+
+  remote.admin.listen_address = "127.0.0.1:0";
+  const MasterClient unreachable_client(remote);
+  EXPECT_THAT(unreachable_client.fetch_status().dump(), HasSubstr("another node answers"));
+  EXPECT_FALSE(unreachable_client.is_log_local());
+}
+
 TEST_F(AdminService, AreaWithoutHolderIsUnprotectedAndWithoutAnswerUnknown) {
   start_master(primary, make_status(false));
   EXPECT_EQ(fetch_area()["state"], "unprotected");
