@@ -32,6 +32,15 @@ void validate_timing(const AreaConfig& area, const TomlLocation& location) {
   authority["failure_timeout_ms"].check_condition(area.authority.failure_timeout > area.authority.bid_interval,
                                                   "must exceed bid_interval_ms ({})",
                                                   to_milliseconds(area.authority.bid_interval));
+  // A master without authority bids at a quarter of the rate, and from 7 ms on no master gains authority.
+  constexpr Duration kMaxBidInterval = 5ms;
+  authority["bid_interval_ms"].check_condition(area.authority.bid_interval <= kMaxBidInterval, "expected at most {}",
+                                               to_milliseconds(kMaxBidInterval));
+  // The holder gives up this much at each end of a grant, which lasts little longer than its margin.
+  const Duration max_error_bound = std::min<Duration>(5ms, (area.authority.grant_margin + 1ms) / 2);
+  authority["clock_error_bound_ms"].check_condition(
+      area.authority.clock_error_bound <= max_error_bound, "expected at most {} with grant_margin_ms = {}",
+      to_milliseconds(max_error_bound), to_milliseconds(area.authority.grant_margin));
 }
 
 void validate_operator(const OperatorConfig& config, const TomlLocation& location) {
@@ -209,6 +218,11 @@ void validate_config(const SubstationDaemonConfig& config, const toml::table& do
   const TomlLocation location = TomlLocation(document)["substation"];
   location["frequency_hz"].check_condition(substation.frequency_hz > 0, "must be positive");
   validate_signs(substation.measurement, location["measurement"]);
+  // With a shorter time, a sound breaker counts as failed before its current has ended.
+  constexpr Duration kMinBreakerFailureTimeout = 60ms;
+  location["measurement"]["breaker_failure_timeout_ms"].check_condition(
+      substation.measurement.breaker_failure_timeout >= kMinBreakerFailureTimeout,
+      "expected the breaker's interrupting time plus {}", to_milliseconds(kMinBreakerFailureTimeout));
   // A shorter time would end the lockout before the tripped breaker has opened.
   constexpr Duration kMinLockoutReset = 200ms;
   location["measurement"]["lockout_reset_ms"].check_condition(

@@ -50,6 +50,7 @@ void RunSetup::apply_clock_errors(const std::vector<Duration>& clock_errors) {
   for (AreaConfig& area : plan.areas) {
     const Duration clock_error = clock_errors.at(to_underlying(area.id));
     area.authority.clock_error_bound = std::max(area.authority.clock_error_bound, clock_error);
+    area.authority.grant_margin = std::max<Duration>(area.authority.grant_margin, 2 * clock_error - 1ms);
     area.timing.clock_offset_tolerance += 2 * clock_error;
   }
   topology.areas = plan.areas;

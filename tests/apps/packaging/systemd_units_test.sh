@@ -72,7 +72,7 @@ start_units() {
       configure_equipment "$node"
     fi
     # An emulated processor cannot sustain the default rate of bids.
-    sed --in-place -E 's/(bid_interval_ms = )[0-9.]+/\120/; s/((failure_timeout|grant_margin)_ms = )[0-9.]+/\160/g' \
+    sed --in-place -E 's/(bid_interval_ms = )[0-9.]+/\15/; s/((failure_timeout|grant_margin)_ms = )[0-9.]+/\160/g' \
       "$node/config.toml"
     cp -r "$node" "/var/lib/wabp/$name"
     if [[ /var/lib/wabp/$name/config.toml == "$substation_config" ]]; then

@@ -126,6 +126,33 @@ TEST_F(ConfigFile, LockoutResetMustOutlastTheOpeningOfABreaker) {
   EXPECT_THAT([&] { read_substation_config(file); }, throws_input_error("lockout_reset_ms = 199"));
 }
 
+TEST_F(ConfigFile, BreakerFailureTimeoutMustOutlastTheOpeningOfABreaker) {
+  SubstationDaemonConfig config = make_substation_example();
+  config.substation.measurement.breaker_failure_timeout = 60ms;
+  write_config_file(file, config);
+  EXPECT_EQ(read_substation_config(file).substation.measurement.breaker_failure_timeout, 60ms);
+  config.substation.measurement.breaker_failure_timeout = 59ms;
+  write_config_file(file, config);
+  EXPECT_THAT([&] { read_substation_config(file); }, throws_input_error("breaker_failure_timeout_ms = 59"));
+}
+
+TEST_F(ConfigFile, AuthorityTimersThatLeaveNoHolderAreRejected) {
+  const auto read_timers = [&](const AuthoritySettings& settings) {
+    SubstationDaemonConfig config = make_substation_example();
+    config.substation.areas.front().authority = settings;
+    write_config_file(file, config);
+    read_substation_config(file);
+  };
+  EXPECT_NO_THROW(read_timers({.bid_interval = 5ms, .failure_timeout = 25ms, .clock_error_bound = 2ms}));
+  EXPECT_NO_THROW(read_timers({.grant_margin = 9ms, .clock_error_bound = 5ms}));
+  const auto expect_rejection = [&](const AuthoritySettings& settings, const std::string& text) {
+    EXPECT_THAT([&] { read_timers(settings); }, throws_input_error(text));
+  };
+  expect_rejection({.bid_interval = 6ms, .failure_timeout = 25ms}, "bid_interval_ms = 6");
+  expect_rejection({.clock_error_bound = 3ms}, "clock_error_bound_ms = 3");
+  expect_rejection({.grant_margin = 60ms, .clock_error_bound = 6ms}, "clock_error_bound_ms = 6");
+}
+
 TEST_F(ConfigFile, FormerAreaWithoutARevisionIsRejected) {
   EXPECT_NO_THROW(read_edited_example("settings =", "former_areas = [{ area = 1, until_revision = 1 }]\nsettings ="));
   EXPECT_THAT([&] { read_edited_example("settings =", "former_areas = [{ area = 1 }]\nsettings ="); },
