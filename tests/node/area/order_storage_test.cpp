@@ -1,10 +1,10 @@
+#include <gmock/gmock.h>
+
 #include "node/area_harness/area_harness.hpp"
-#include "support/expected_failure.hpp"
 
 namespace wabp {
 namespace {
 
-// See journal/bugs/commands-report-success-wrongly.md.
 TEST(OrderStorage, BlockIsNotConfirmedBeforeTheSubstationOfItsBreakerHasStoredIt) {
   const auto list_unconfirmed_substations = [](bool is_disk_full) {
     AreaHarness harness("");
@@ -20,9 +20,7 @@ TEST(OrderStorage, BlockIsNotConfirmedBeforeTheSubstationOfItsBreakerHasStoredIt
     return progress.unconfirmed_substations;
   };
   EXPECT_THAT(list_unconfirmed_substations(false), testing::IsEmpty());
-  EXPECT_THAT(list_unconfirmed_substations(true),
-              has_known_bug("a block is confirmed although its substation has not stored it",
-                            testing::ElementsAre(NodeId{0}), testing::IsEmpty()));
+  EXPECT_THAT(list_unconfirmed_substations(true), testing::ElementsAre(NodeId{0}));
 }
 
 }  // namespace

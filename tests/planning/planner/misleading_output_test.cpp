@@ -36,7 +36,6 @@ class MisleadingOutput : public RevisionTest {
   }
 };
 
-// See journal/bugs/commands-report-success-wrongly.md.
 TEST_F(MisleadingOutput, RemovalOfTheNewKeysDiffersFromACompletedRotation) {
   plan_grid();
   for (const char* round : {"add", "swap"}) {
@@ -45,8 +44,7 @@ TEST_F(MisleadingOutput, RemovalOfTheNewKeysDiffersFromACompletedRotation) {
   const std::pair<int, std::string> completion = rotate_keys("remove");
   ASSERT_EQ(completion.first, 0);
   ASSERT_EQ(rotate_keys("add").first, 0);
-  EXPECT_THAT(rotate_keys("remove"), has_known_bug("`remove` without `swap` reports a completed rotation",
-                                                   testing::Ne(completion), completion));
+  EXPECT_NE(rotate_keys("remove"), completion);
 }
 
 TEST_F(MisleadingOutput, KeyRotationIsRefusedDuringARollout) {
@@ -54,7 +52,7 @@ TEST_F(MisleadingOutput, KeyRotationIsRefusedDuringARollout) {
   edit_plan([](Json& plan) { std::swap(plan["areas"][0]["tie_lines"], plan["areas"][1]["tie_lines"]); });
   run_planner({"--verify", get_path("run")});
   ASSERT_TRUE(std::filesystem::exists(get_path("run/running")));
-  EXPECT_THAT(rotate_keys("add").first, has_known_bug("`rotate-keys add` is accepted during a rollout", 2, 0));
+  EXPECT_EQ(rotate_keys("add").first, 2);
 }
 
 // See journal/bugs/small-errors-of-reports-and-points.md.
