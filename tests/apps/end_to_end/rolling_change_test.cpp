@@ -15,10 +15,10 @@ class RollingChange : public StormDeploymentTest {
     }
   }
 
-  void expect_alarm_and_no_trip(const std::string& alarm) {
+  void expect_alarm_and_no_trip(const std::string& alarm, const std::string& outcome) {
     const GridRecord record = stop_storm();
     EXPECT_THAT(final_area["alarms"].dump(), testing::HasSubstr(alarm));
-    EXPECT_FALSE(query_run({"decisions", "--outcome", "late"})["decisions"].empty());
+    EXPECT_FALSE(query_run({"decisions", "--outcome", outcome})["decisions"].empty());
     EXPECT_EQ(std::ranges::count(record.breaker_operations, TripOrigin::wabp, &BreakerOperation::origin), 0);
   }
 
@@ -74,7 +74,7 @@ TEST_F(RollingChange, SettingsMismatchRaisesAnAlarmAndNeverTrips) {
     write_config_file(file, config);
   }
   start_storm();
-  expect_alarm_and_no_trip("config_mismatch");
+  expect_alarm_and_no_trip("config_mismatch", "late");
 }
 
 TEST_F(RollingChange, KeyMismatchBetweenSubstationsRaisesAnAlarmAndNeverTrips) {
@@ -87,7 +87,9 @@ TEST_F(RollingChange, KeyMismatchBetweenSubstationsRaisesAnAlarmAndNeverTrips) {
   }
   run_program({"wabp", "rotate-keys", "add", get_path("run")}, 2);
   start_storm();
-  expect_alarm_and_no_trip("datagrams_rejected");
+  // The ends reject each other's probes too, so they cannot prove their clocks' offset.
+  expect_alarm_and_no_trip("datagrams_rejected", "refused");
+  EXPECT_THAT(query_run({"decisions", "--outcome", "refused"})["decisions"].dump(), testing::HasSubstr("misaligned"));
 }
 
 TEST_F(RollingChange, RotationRoundsRunOnlyInOrder) {
