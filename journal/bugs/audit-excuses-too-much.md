@@ -6,7 +6,6 @@
 
 | Not reported | Cause |
 |---|---|
-| One master's `complete` answer refuses a fault that was tripped, while its zone moves | `is_partial_row()` excuses any such row |
 | A `late` row names a substation that sent every signal in time | `find_row_errors()` trusts the row's own reason `interrupted` or `trip_output_failed` |
 | `--area` omits a zone's rows from long before its move | `is_filter_defined()` skips each zone that ever moves |
 | A lasting `network_b_failed` | `list_symptoms()` ignores the alarm for all substations once any path may exceed 7.5 ms |

@@ -63,7 +63,7 @@ class AuditExemptionTest(unittest.TestCase):
         errors = ["is of a fault that was tripped; the final answer lacks that row"]
         self.assertEqual(self.list_row_errors(row), errors)
         self.history.start_rollout()
-        assert_known_bug("a moving zone excuses any row", self.list_row_errors(row), expected=errors, symptom=[])
+        self.assertEqual(self.list_row_errors(row), errors)
 
     def test_interrupted_trip_must_not_name_substations_that_sent_every_signal(self) -> None:
         row = make_row("late", reason="past_deadline", missing_substations=["west"])

@@ -18,6 +18,7 @@ struct SharedProgress {
   std::atomic<Tick> covered_until;
   /// Written before `covered_until` and read after it, so that no entry is extended past its successor.
   std::atomic<Tick> extended_entry_end;
+  std::atomic<bool> has_released_zone = false;
 };
 
 }  // namespace
@@ -35,7 +36,7 @@ std::vector<std::shared_ptr<Pollable>> start_admin_service(const MasterDaemonCon
   };
   const HistorySource log{catalog.get(), read_page, [progress] {
                             return MasterProgress{progress->is_log_complete, progress->time, progress->covered_until,
-                                                  progress->extended_entry_end};
+                                                  progress->extended_entry_end, progress->has_released_zone};
                           }};
   const auto publisher = event_feed != nullptr
                              ? std::make_shared<EventPublisher>(config, log, *event_feed, read_monotonic_time())
@@ -47,6 +48,7 @@ std::vector<std::shared_ptr<Pollable>> start_admin_service(const MasterDaemonCon
     progress->time = to_tick(status.time - status.clock_error);
     progress->extended_entry_end = status.extended_entry_end;
     progress->covered_until = status.covered_until;
+    progress->has_released_zone = status.alarms.contains(Alarm::rollout_awaits_files);
   };
   const auto gateway =
       std::make_shared<OrderGateway>(config.master, log_service, std::move(submit_order), std::move(copy_rejection));

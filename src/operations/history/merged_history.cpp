@@ -7,6 +7,7 @@
 #include "operations/history/decision_record.hpp"
 #include "operations/history/text_formats.hpp"
 #include "operations/history/unconfirmed_refusals.hpp"
+#include "protection/rule/fault_rule.hpp"
 
 namespace wabp {
 namespace {
@@ -159,6 +160,7 @@ void MergedHistory::open_source(const HistorySource& source) {
                             progress ? progress->extended_entry_end : Tick{});
   if (progress) {
     area.master_time = std::min(area.master_time.value_or(progress->time), progress->time);
+    area.has_released_zone |= progress->has_released_zone;
   }
 }
 
@@ -435,8 +437,30 @@ std::optional<FaultHistory> MergedHistory::read_fault() {
     fault.is_saved = fault.decision_copy_count > 1;
   }
   fault.catalog = &get_catalogs(area).find_fault_catalog(fault.window, fault.entries);
-  fault.may_lack_decision = is_unconfirmed_refusal(fault, areas_.at(area));
+  fault.may_lack_decision = is_unconfirmed_refusal(fault, areas_.at(area)) || may_lack_owner(fault, areas_.at(area));
   return fault;
+}
+
+bool MergedHistory::may_lack_owner(const FaultHistory& fault, Area& area) {
+  const AreaConfig& config = area.catalog->get_area();
+  const ZoneConfig* zone = fault.catalog->find_zone(fault.window.zone);
+  if (fault.decision_copy_count > 0 || zone == nullptr || areas_.size() > 1) {
+    return false;
+  }
+  // A log may have very many orders, so they are read only if the zone can have moved.
+  const ZoneConfig* present_zone = area.catalog->find_zone(zone->id);
+  if (!zone->ownership_id && present_zone != nullptr && !present_zone->ownership_id && area.master_time &&
+      !area.has_released_zone) {
+    return false;
+  }
+  if (!area.ownership) {
+    area.ownership.emplace();
+    for (Cursor& cursor : cursors_) {
+      area.ownership->add_orders(read_next_page(cursor, {kReplayKey.tick, kReplayKey.tick}), config.id);
+    }
+  }
+  const Tick close_tick = to_tick(get_window_close_time(fault.window, zone->settings, config.timing));
+  return !area.ownership->is_owned(*zone, {fault.window.start, close_tick});
 }
 
 bool MergedHistory::is_unconfirmed_refusal(const FaultHistory& fault, const Area& area) const {

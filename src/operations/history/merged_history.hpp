@@ -6,6 +6,7 @@
 #include "operations/history/area_coverage.hpp"
 #include "operations/history/fault_grouper.hpp"
 #include "operations/history/superseded_refusals.hpp"
+#include "operations/history/zone_ownership_history.hpp"
 
 namespace wabp {
 
@@ -18,6 +19,8 @@ struct MasterProgress {
   /// See MasterStatus.
   Tick covered_until;
   Tick extended_entry_end;
+  /// The master raises Alarm::rollout_awaits_files.
+  bool has_released_zone = false;
 };
 
 /// The log of one master.
@@ -100,6 +103,10 @@ class MergedHistory {
     std::optional<Tick> master_time;
     /// Encloses the starts of the windows that the checked range must include, even if no coverage entry does.
     TickInterval window_starts{Tick::max(), Tick::min()};
+    /// See MasterProgress.
+    bool has_released_zone = false;
+    /// Read on first use.
+    std::optional<ZoneOwnershipHistory> ownership;
   };
 
   void open_source(const HistorySource& source);
@@ -120,6 +127,8 @@ class MergedHistory {
   std::map<ZoneId, Tick> find_moved_zones() const;
   std::vector<AreaGap> find_unrecorded_zones(const Area& area, const std::map<ZoneId, Tick>& moved_zones) const;
   bool is_unconfirmed_refusal(const FaultHistory& fault, const Area& area) const;
+  /// Returns whether `fault` has only refusals, and an area that is no source may have owned and tripped its zone.
+  bool may_lack_owner(const FaultHistory& fault, Area& area);
   bool is_before(const Window& first, const Window& second) const;
   void load_page(Cursor& cursor, const LogPage& page);
   /// Returns the union of the cursors' entries for the next window, or nullopt if there is none.

@@ -245,6 +245,30 @@ TEST_F(HistoryRows, SelectedZoneHasItsRowsAndAllOutagesWithoutTheOtherDecisions)
       testing::Contains(testing::Truly([](const AreaGap& item) { return item.gap.ticks.from == Tick{5000ms}; })));
 }
 
+TEST_F(HistoryRows, RefusalIsUnconfirmedWhileAnotherAreaMayOwnItsZone) {
+  const auto make_order = [](OrderAction action, int time_ms, std::uint32_t ownership_id) {
+    return OrderEntry{{.order = {.action = action,
+                                 .scope = OrderScope::zone,
+                                 .target = 7,
+                                 .issued_at = Timestamp{time_ms * 1ms},
+                                 .ownership_id = ownership_id}}};
+  };
+  write_log(primary.runtime.data_directory,
+            {.entries = {make_refusal(1000), make_order(OrderAction::release, 2000, 0), make_refusal(3000),
+                         make_order(OrderAction::adopt, 4000, 5), make_refusal(5000)}});
+  const auto list_outcomes = [&] {
+    std::vector<std::string> outcomes;
+    for (const OrderedJson& row : list_faults()) {
+      outcomes.push_back(row["outcome"]);
+    }
+    return outcomes;
+  };
+  EXPECT_THAT(list_outcomes(), testing::ElementsAre("refused", "unconfirmed", "unconfirmed"));
+  // The area now has the files of the zone's new owner.
+  primary.master.zones.front().ownership_id = standby.master.zones.front().ownership_id = 5;
+  EXPECT_THAT(list_outcomes(), testing::ElementsAre("unconfirmed", "unconfirmed", "refused"));
+}
+
 TEST_F(HistoryRows, RefusalOfAStandbyIsUnconfirmedWithoutTheHoldersReports) {
   RefusalEntry refusal = make_refusal(1000);
   const auto get_outcome = [&](std::vector<LogEntry> log_entries) {
