@@ -36,7 +36,7 @@ void LockoutMonitor::add_measurement(const Measurement& measurement) {
     const bool has_current =
         reading.is_metered && (conducts(reading) || (reading.second_core && conducts(*reading.second_core)));
     const bool is_closed = reading.has_position ? reading.is_breaker_closed : has_current;
-    breaker.has_state = reading.has_position || has_current;
+    breaker.has_state = breaker.is_restored || reading.has_position || has_current;
     breaker.closed_duration = is_closed ? breaker.closed_duration + 1ms : Duration{};
     if (breaker.is_locked_out && breaker.closed_duration >= reset_time_) {
       breaker.is_locked_out = false;
@@ -55,8 +55,31 @@ void LockoutMonitor::add_measurement(const Measurement& measurement) {
 void LockoutMonitor::finish_startup() {
   startup_duration_.reset();
   for (Breaker& breaker : breakers_) {
-    breaker.is_locked_out = breaker.closed_duration == Duration{};
-    driver_.set_lockout(breaker.id, breaker.is_locked_out);
+    if (!breaker.is_restored) {
+      breaker.is_locked_out = breaker.closed_duration == Duration{};
+      driver_.set_lockout(breaker.id, breaker.is_locked_out);
+    }
+  }
+}
+
+std::vector<LockoutState> LockoutMonitor::make_snapshot() const {
+  std::vector<LockoutState> states;
+  for (const Breaker& breaker : breakers_) {
+    if (!startup_duration_ || breaker.is_restored) {
+      states.push_back({breaker.id, breaker.is_locked_out, breaker.closed_duration});
+    }
+  }
+  return states;
+}
+
+void LockoutMonitor::restore_snapshot(std::span<const LockoutState> states) {
+  for (Breaker& breaker : breakers_) {
+    if (const auto state = std::ranges::find(states, breaker.id, &LockoutState::breaker); state != states.end()) {
+      breaker.is_locked_out = state->is_locked_out;
+      breaker.closed_duration = state->closed_duration;
+      breaker.is_restored = true;
+      driver_.set_lockout(breaker.id, breaker.is_locked_out);
+    }
   }
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <span>
 #include <vector>
 
 #include "common/core/config.hpp"
@@ -7,11 +8,18 @@
 
 namespace wabp {
 
+struct LockoutState {
+  TerminalId breaker{};
+  bool is_locked_out = false;
+  /// Since the latest trip or the start.
+  Duration closed_duration{};
+};
+
 /// Holds each breaker's lockout from a trip until the breaker has been closed for MeasurementSettings::lockout_reset.
-/// It stores nothing: a process locks out each breaker that it finds open. See journal/lockout.md.
+/// It stores nothing: a process that replaces none locks out each breaker that it finds open. See journal/lockout.md.
 class LockoutMonitor {
  public:
-  /// `driver` must outlive the monitor. No other member function allocates.
+  /// `driver` must outlive the monitor. Only make_snapshot() allocates too.
   LockoutMonitor(const SubstationConfig& config, BreakerDriver& driver);
 
   void add_measurement(const Measurement& measurement);
@@ -19,6 +27,11 @@ class LockoutMonitor {
 
   /// Returns false until the breakers' states are known.
   bool is_locked_out(TerminalId breaker) const;
+
+  /// Returns no state until then either.
+  std::vector<LockoutState> make_snapshot() const;
+  /// Gives the states to the driver at once. A breaker without one is judged as at a start.
+  void restore_snapshot(std::span<const LockoutState> states);
 
  private:
   struct Breaker {
@@ -31,6 +44,7 @@ class LockoutMonitor {
     Duration closed_duration{};
     bool is_locked_out = false;
     bool has_state = false;
+    bool is_restored = false;
   };
 
   void finish_startup();

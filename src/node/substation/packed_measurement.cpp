@@ -7,7 +7,7 @@
 namespace wabp {
 namespace {
 
-/// Calls `visit` with each bool, double, Phasor and optional in `value`, and then with the optional's contents.
+/// Calls `visit` with each integer, double, Phasor and optional in `value`, and then with the optional's contents.
 template <class Value>
 void visit_readings(Value& value, const auto& visit) {
   using Type = std::remove_const_t<Value>;
@@ -24,6 +24,9 @@ void visit_readings(Value& value, const auto& visit) {
     using Core = std::conditional_t<std::is_const_v<Value>, const CoreMeasurement, CoreMeasurement>;
     visit_readings(static_cast<Core&>(value), visit);
     visit_readings(value.is_breaker_closed, visit);
+    visit_readings(value.has_position, visit);
+    visit_readings(value.open_disconnectors, visit);
+    visit_readings(value.unknown_disconnectors, visit);
     visit_readings(value.is_metered, visit);
     visit(value.second_core);
     if (value.second_core) {
@@ -41,27 +44,17 @@ void visit_readings(Value& value, const auto& visit) {
   }
 }
 
-/// These fields follow all others, because the snapshots of release 0.7.0 and earlier end before them.
-void visit_positions(auto& measurement, const auto& visit) {
-  for (auto& terminal : measurement.terminals) {
-    visit(terminal.has_position);
-    visit(terminal.open_disconnectors);
-    visit(terminal.unknown_disconnectors);
-  }
-}
-
 /// Returns the size that the readings need.
 [[gnu::flatten]] std::size_t write_readings(const Measurement& measurement, std::span<std::uint8_t> buffer) {
   Encoder encoder(buffer);
   visit_readings(measurement,
-                 Overloaded{[&](bool value) { encoder.write(value); },
+                 Overloaded{[&](std::integral auto value) { encoder.write(value); },
                             [&](double value) { encoder.write(static_cast<float>(value)); },
                             [&](const Phasor& value) {
                               encoder.write(static_cast<float>(value.real()));
                               encoder.write(static_cast<float>(value.imag()));
                             },
                             [&](const std::optional<CoreMeasurement>& core) { encoder.write(core.has_value()); }});
-  visit_positions(measurement, [&](auto value) { encoder.write(value); });
   return encoder.get_size();
 }
 
@@ -87,7 +80,7 @@ void pack_measurement(const Measurement& measurement, PackedMeasurement& packed)
 bool unpack_measurement(const PackedMeasurement& packed, Measurement& measurement) {
   measurement.tick = packed.tick;
   Decoder decoder(packed.readings);
-  visit_readings(measurement, Overloaded{[&](bool& value) { decoder.read(value); },
+  visit_readings(measurement, Overloaded{[&](std::integral auto& value) { decoder.read(value); },
                                          [&](double& value) { value = decoder.read_value<float>(); },
                                          [&](Phasor& value) {
                                            value = {decoder.read_value<float>(), decoder.read_value<float>()};
@@ -96,15 +89,6 @@ bool unpack_measurement(const PackedMeasurement& packed, Measurement& measuremen
                                            core = decoder.read_value<bool>() ? std::optional(CoreMeasurement{})
                                                                              : std::nullopt;
                                          }});
-  if (decoder.is_at_end()) {
-    for (TerminalMeasurement& terminal : measurement.terminals) {
-      terminal.has_position = false;
-      terminal.open_disconnectors = 0;
-      terminal.unknown_disconnectors = UINT8_MAX;
-    }
-  } else {
-    visit_positions(measurement, [&](auto& value) { decoder.read(value); });
-  }
   return decoder.is_valid() && decoder.is_at_end();
 }
 

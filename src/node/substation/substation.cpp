@@ -270,6 +270,8 @@ bool Substation::is_replaceable() const {
 
 SubstationSnapshot Substation::make_snapshot(std::vector<PackedMeasurement> measurements) {
   SubstationSnapshot snapshot{.is_clock_good = station_.clock_monitor.is_good(),
+                              .lockouts = station_.lockouts.make_snapshot(),
+                              .suspect_bays = station_.monitor.list_suspect_bays(),
                               .offset_margins = station_.far_end_monitor.make_snapshot(),
                               .layout = get_layout(station_.config),
                               .measurements = std::move(measurements)};
@@ -288,6 +290,7 @@ SubstationSnapshot Substation::make_snapshot(std::vector<PackedMeasurement> meas
 void Substation::restore_snapshot(const SubstationSnapshot& snapshot) {
   station_.monitor.skip_startup();
   station_.far_end_monitor.restore_snapshot(snapshot.offset_margins);
+  station_.lockouts.restore_snapshot(snapshot.lockouts);
   if (snapshot.is_clock_good) {
     station_.clock_monitor.trust_clock();
   }
@@ -308,6 +311,7 @@ void Substation::restore_snapshot(const SubstationSnapshot& snapshot) {
       monitor_measurement(measurement, snapshot.is_clock_good);
     }
   }
+  station_.monitor.restore_suspect_bays(snapshot.suspect_bays);
   for (const auto& [tick, records] : snapshot.records) {
     if (records.size() == snapshot.layout.terminals.size()) {
       station_.history.store_records(tick, records);

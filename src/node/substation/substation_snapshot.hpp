@@ -5,6 +5,7 @@
 
 #include "common/core/operator_order.hpp"
 #include "common/core/terminal_record.hpp"
+#include "node/substation/lockout_monitor.hpp"
 #include "node/substation/packed_measurement.hpp"
 
 namespace wabp {
@@ -31,6 +32,9 @@ struct SubstationSnapshot {
   };
 
   bool is_clock_good = false;
+  std::vector<LockoutState> lockouts;
+  /// The breakers of the bays that may have been transferred to another busbar without a change of their inputs.
+  std::vector<TerminalId> suspect_bays;
   std::vector<OffsetMargin> offset_margins;
   std::vector<AreaState> areas;
   std::vector<SignedOrder> orders;

@@ -175,16 +175,15 @@ const TerminalMeasurement& BusMonitor::get_reading(const Measurement& measuremen
 /// Returns false if a terminal has no measurement, or two cores of which neither is usable.
 bool BusMonitor::read_cores(const Measurement& measurement) {
   readings_.clear();
-  TerminalSet foreign_terminals;
   for (const Terminal& terminal : terminals_) {
     if (terminal.index >= measurement.terminals.size()) {
       return false;
     }
-    foreign_terminals[readings_.size()] =
+    foreign_terminals_[readings_.size()] =
         measurement.terminals[terminal.index].voltage_bus_index.value_or(bus_index_) != bus_index_;
     readings_.push_back(&measurement.terminals[terminal.index]);
   }
-  two_cores_.set_foreign_terminals(foreign_terminals);
+  two_cores_.set_foreign_terminals(foreign_terminals_);
   skew_monitor_.add_measurements(measurement.tick, measurement.max_skew, readings_);
   two_cores_.set_skew_evidence(skew_monitor_.get_evidence());
   has_two_cores_ = std::ranges::all_of(readings_, [](const auto* reading) { return reading->second_core.has_value(); });
@@ -245,8 +244,12 @@ BusConditions BusMonitor::assess_conditions(const BusMeasurement& bus, const Ref
   const double lowest_voltage_pu = get_min_magnitude(sample_.voltage);
   if (lowest_voltage_pu > kHealthyVoltagePu) {
     has_failed_vt_ = false;
+    has_had_healthy_voltage_ = true;
   } else if (lowest_voltage_pu < kLostVoltagePu && !has_failed_vt_) {
-    has_failed_vt_ = is_voltage_loss_unexplained(reference);
+    // A VT that failed before the start has no healthy reference.
+    load_without_voltage_count_ =
+        !has_had_healthy_voltage_ && has_load_without_voltage() ? load_without_voltage_count_ + 1 : 0;
+    has_failed_vt_ = is_voltage_loss_unexplained(reference) || load_without_voltage_count_ > kMaxFaultDuration.count();
   }
   const bool is_voltage_disturbed = !has_failed_vt_ && get_max_magnitude(superimposed_voltage) > kVoltagePickupPu;
   return {.sample = sample_,
@@ -271,6 +274,19 @@ bool BusMonitor::is_voltage_loss_unexplained(const Reference& reference) const {
     }
   }
   return sample_.restraint_pu > kMinLoadCurrentPu && get_min_magnitude(reference.get_voltage()) > kHealthyVoltagePu;
+}
+
+bool BusMonitor::has_load_without_voltage() const {
+  for (std::size_t position = 0; position < terminals_.size(); ++position) {
+    for (std::size_t phase = 0; phase < sample_.voltage.size(); ++phase) {
+      if (sample_.closed_breakers[position] && !foreign_terminals_[position] &&
+          get_magnitude(sample_.voltage[phase]) < kLostVoltagePu &&
+          get_magnitude(sample_.currents[position][phase]) > kMinLoadCurrentPu) {
+        return true;
+      }
+    }
+  }
+  return false;
 }
 
 /// Returns TerminalRecord::bus_age_ms for a valid sample with `flags`.

@@ -53,6 +53,7 @@ class BusMonitor {
   void advance_checkpoints(Tick tick, std::span<TerminalRecord> records);
   BusConditions assess_conditions(const BusMeasurement& bus, const Reference& reference);
   bool is_voltage_loss_unexplained(const Reference& reference) const;
+  bool has_load_without_voltage() const;
   std::uint8_t compute_flags(const BusConditions& conditions, bool is_clock_good);
   std::uint16_t update_bus_age(std::uint8_t flags);
 
@@ -82,6 +83,11 @@ class BusMonitor {
   /// The bus section's mismatch has not been seen to flow since its quality was last bad.
   bool is_mismatch_unconfirmed_ = false;
   bool has_failed_vt_ = false;
+  bool has_had_healthy_voltage_ = false;
+  /// Until then: consecutive ticks with has_load_without_voltage().
+  int load_without_voltage_count_ = 0;
+  /// The bays of a double busbar that are on another busbar than the VT.
+  TerminalSet foreign_terminals_;
   bool is_coupled_zone_unbalanced_ = false;
 };
 

@@ -272,6 +272,24 @@ void BusbarMonitor::detect_unreported_switching(Tick tick) {
   unreported_switching_start_ = is_suspected ? std::min(unreported_switching_start_, tick) : Tick::max();
 }
 
+void BusbarMonitor::append_suspect_bays(std::vector<TerminalId>& breakers) const {
+  for (std::size_t index = 0; index < bays_.size(); ++index) {
+    if (suspect_bays_[index]) {
+      breakers.push_back(bays_[index].breaker);
+    }
+  }
+}
+
+void BusbarMonitor::restore_suspect_bays(std::span<const TerminalId> breakers) {
+  for (std::size_t index = 0; index < bays_.size(); ++index) {
+    if (std::ranges::count(breakers, bays_[index].breaker) > 0) {
+      suspect_bays_.set(index);
+      // The alarm continues without a new delay.
+      unreported_switching_start_ = Tick{};
+    }
+  }
+}
+
 void BusbarMonitor::update_reference(Tick tick, bool is_picked_up) {
   if (recent_references_.add_sample(tick, currents_)) {
     detect_unreported_switching(tick);

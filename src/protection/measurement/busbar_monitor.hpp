@@ -40,6 +40,10 @@ class BusbarMonitor {
     return has_too_few_positions(unknown_bays_) && std::ranges::count(zone_ids_, zone) > 0;
   }
 
+  /// See StationMonitor::list_suspect_bays().
+  void append_suspect_bays(std::vector<TerminalId>& breakers) const;
+  void restore_suspect_bays(std::span<const TerminalId> breakers);
+
  private:
   struct Bay {
     std::size_t terminal_index = 0;

@@ -91,6 +91,20 @@ std::span<const TerminalRecord> StationMonitor::process_measurement(const Measur
   return records_;
 }
 
+std::vector<TerminalId> StationMonitor::list_suspect_bays() const {
+  std::vector<TerminalId> breakers;
+  for (const BusbarMonitor& busbars : busbars_) {
+    busbars.append_suspect_bays(breakers);
+  }
+  return breakers;
+}
+
+void StationMonitor::restore_suspect_bays(std::span<const TerminalId> breakers) {
+  for (BusbarMonitor& busbars : busbars_) {
+    busbars.restore_suspect_bays(breakers);
+  }
+}
+
 void StationMonitor::prefetch_state() const {
   prefetch_items(records_);
   prefetch_items(buses_);

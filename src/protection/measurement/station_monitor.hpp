@@ -38,6 +38,11 @@ class StationMonitor {
   /// Clears MonitorState::is_starting, for a process that continues the measurements of its predecessor.
   void skip_startup() { remaining_startup_time_ = {}; }
 
+  /// Returns the breakers of the bays that BusbarMonitor suspects of an unreported transfer. Allocates.
+  std::vector<TerminalId> list_suspect_bays() const;
+  /// Call it after the predecessor's measurements, which may not reach back to the transfer.
+  void restore_suspect_bays(std::span<const TerminalId> breakers);
+
   /// Starts the breaker-failure timer of `breaker`, which was tripped for `window` at `time`. `phases` is
   /// empty if they are unknown. `is_partial`: the decision omitted some of the zone's breakers. Returns
   /// false if the breaker has interrupted the fault since an `external` trip.

@@ -49,6 +49,21 @@ TEST_F(LockoutTest, OutlastsARestartAndAReplacement) {
   EXPECT_THAT(list_lockouts(), testing::ElementsAre(get_breaker()));
 }
 
+TEST_F(LockoutTest, ReplacementNeitherInterruptsNorShortensIt) {
+  AreaHarness::Host& station = get_station();
+  for (const Duration time : {0s, 3s}) {
+    // The breaker is open at the first replacement, and has been closed for 1.4 s at the second.
+    harness.run_for(time);
+    station.lockouts.clear();
+    harness.replace_node(station.id);
+    EXPECT_THAT(list_lockouts(), testing::ElementsAre(get_breaker()));
+  }
+  harness.run_for(1300ms);
+  EXPECT_THAT(list_lockouts(), testing::ElementsAre(get_breaker()));
+  harness.run_for(300ms);
+  EXPECT_THAT(list_lockouts(), testing::IsEmpty());
+}
+
 TEST_F(LockoutTest, WithoutAPositionOnlyACurrentEndsIt) {
   get_station().alter_measurement = [](Measurement& measurement) {
     for (TerminalMeasurement& terminal : measurement.terminals) {

@@ -46,14 +46,6 @@ TEST(PackedMeasurementTest, KeepsEveryFieldAndRejectsAnotherLayout) {
   EXPECT_EQ(copy.terminals[0].open_disconnectors, 2);
   EXPECT_EQ(copy.terminals[0].unknown_disconnectors, 4);
 
-  // Release 0.7.0 packed no such fields.
-  PackedMeasurement earlier = packed;
-  earlier.readings.resize(packed.readings.size() - 3 * original.terminals.size());
-  ASSERT_TRUE(unpack_measurement(earlier, copy));
-  EXPECT_EQ(copy.terminals[0].current, original.terminals[0].current);
-  EXPECT_EQ(copy.terminals[0].open_disconnectors, 0);
-  EXPECT_EQ(copy.terminals[0].unknown_disconnectors, UINT8_MAX);
-
   for (const std::size_t terminal_count : {1, 3}) {
     copy.terminals.resize(terminal_count);
     EXPECT_FALSE(unpack_measurement(packed, copy));

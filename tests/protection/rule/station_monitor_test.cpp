@@ -37,6 +37,17 @@ TEST(StationMonitorTest, ReportsBadQualityUntilItsFirstCheckpointAndAfterALongGa
   }
 }
 
+TEST(StationMonitorTest, DetectsAVtThatFailedBeforeTheStartOnceItsPhaseCarriesLoad) {
+  StationMonitor monitor(make_line_substation_config(0));
+  Measurement measurement = make_load_measurement(1);
+  const Measurement loaded = measurement;
+  measurement.buses[0].voltage[1] = measurement.terminals[0].current[1] = measurement.terminals[1].current[1] = 0;
+  EXPECT_FALSE(repeat_measurement(monitor, measurement, 2000).has_flag(TerminalFlag::instrument_failed));
+  measurement.terminals = loaded.terminals;
+  EXPECT_TRUE(repeat_measurement(monitor, measurement, 2000).has_flag(TerminalFlag::instrument_failed));
+  EXPECT_TRUE(monitor.has_measurement_alarm());
+}
+
 TEST(StationMonitorTest, ReportsBadQualityOnlyForTheTicksWithAnInvalidReading) {
   StationMonitor monitor(make_line_substation_config(0));
   Measurement valid = make_load_measurement(1);
