@@ -192,7 +192,7 @@ class RevisionSequence:
             check_condition(self.read_directory() == contents, f"a refused revision changed files: {message}")
             check_condition(edit_count > 0 or "had it too" in message, f"a rename was refused: {message}")
             self.counts["refused"] += 1
-            self.counts["refused: " + re.sub(r'"[^"]*"|of \S+, and enter', "_", message)[:110]] += 1
+            self.counts["refused: " + re.sub(r'"[^"]*"|\(.*?\)', "_", message)[:110]] += 1
             return
         old_grid, old_files = self.grid, self.files
         self.grid, self.area_count, self.default_delay_ms = grid, area_count, delay_ms

@@ -43,6 +43,8 @@ class RunningSequence(RevisionSequence):
         self.blocked_breakers: set[str] = set()
         # The serial numbers of lines, and of the nodes of bus zones.
         self.blocked_elements: set[int] = set()
+        # A breaker, and its name in the running files. It is blocked between `wabp plan` and the deployment.
+        self.late_block: tuple[str, str] | None = None
 
     def run_revisions(self, revision_count: int) -> None:
         try:
@@ -105,11 +107,15 @@ class RunningSequence(RevisionSequence):
         self.wait_until(lambda: self.run_program(arguments).returncode == 0, f"wabp {command} {options} failed")
         self.counts[f"confirmed: {command}"] += 1
 
-    def order_breaker(self, command: str, device: str) -> None:
+    def get_breaker_name(self, device: str) -> str:
         file = next(file for file in self.files.values() if device in file.terminals)
-        name = file.terminals[device]["name"]
-        target = f"{file.substation['name']}/{name}" if "@" in device else name
-        self.give_order(command, self.host_directory, "--breaker", target, "--reason", "test")
+        name: str = file.terminals[device]["name"]
+        return f"{file.substation['name']}/{name}" if "@" in device else name
+
+    def order_breaker(self, command: str, device: str, name: str | None = None) -> None:
+        self.give_order(command, self.host_directory, "--breaker", name or self.get_breaker_name(device), "--reason",
+                        "test")
+        (self.blocked_breakers.add if command == "block" else self.blocked_breakers.discard)(device)
 
     def order_zone(self, command: str, name: str) -> None:
         self.give_order(command, self.host_directory, "--zone", name, "--reason", "test")
@@ -122,17 +128,18 @@ class RunningSequence(RevisionSequence):
         """Blocks a breaker or a zone, and lifts the blocks of the plant that `grid` lacks, as the manual requires."""
         super().prepare_revision(grid)
         zones = self.list_zone_elements()
-        if self.generator.random() < 0.5:
-            device = self.generator.choice([device for file in self.files.values() for device in file.terminals])
+        device = self.generator.choice([device for file in self.files.values() for device in file.terminals])
+        self.late_block = None
+        if self.generator.random() < 0.25 and has_breaker(grid, device):
+            self.late_block = device, self.get_breaker_name(device)
+        elif self.generator.random() < 0.35:
             self.order_breaker("block", device)
-            self.blocked_breakers.add(device)
         else:
             self.order_zone("block", name := self.generator.choice(sorted(zones)))
             self.blocked_elements |= zones[name]
         for device in sorted(self.blocked_breakers):
             if not has_breaker(grid, device):
                 self.order_breaker("unblock", device)
-                self.blocked_breakers.remove(device)
         for name, elements in zones.items():
             if elements & self.blocked_elements and not elements & grid.list_elements().keys():
                 self.order_zone("unblock", name)
@@ -141,6 +148,8 @@ class RunningSequence(RevisionSequence):
                 self.blocked_elements -= elements
 
     def deploy_revision(self) -> None:
+        if self.late_block:
+            self.order_breaker("block", *self.late_block)
         self.wire_stations()
         has_rollout = (self.plan_directory / "running").exists()
         if has_rollout:
