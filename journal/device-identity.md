@@ -61,3 +61,17 @@ The same descriptions show a bus or switch that has taken exactly another's conn
 ## The oracle
 
 `tests/planning/revision_oracle` keeps a grid of devices with serial numbers, edits it, and runs `wabp plan` on its tables. It wires each station as an engineer would, with sources that are named after the serial numbers, and derives each CT's sign from its own model.
+With `--start-nodes` it deploys each revision to real processes, blocks a breaker or zone at each step, and reads the inhibited zones from `wabp status`. It injects no faults, and kills no step.
+
+| Planner | Sequences, revisions | Failed sequences | Refused revisions |
+|---|---|---|---|
+| 0.7.0 | 60 of 8 | 52 | |
+| First version, on plans that 0.7.0 made | 250 of 12 | 0 | 1.8% |
+| First version | 500 of 8 | 0 | 1.8% |
+| First version, real processes with 498 blocks and 36 rollouts | 50 of 10 | 0 | 5.2% |
+| Final, real processes, the first 20 of those seeds | 20 of 10 | 0 | 0.5%, from 4.0% |
+
+Most of those refusals were not ambiguous. A branch could not be renamed while it moved to another bus of its substation, and the check for blocks recognized plant with a new id only by its unchanged name. Both now use the registry.
+Such a rename is still refused if a removed branch had that name, because the name is what links the old id to the new one.
+
+A dry run of a revision of 1,400 mixed substations took 4.0 to 6.4 s, and 5.5 s in 0.7.0, in three alternating runs on a busy host.

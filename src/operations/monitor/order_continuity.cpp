@@ -8,6 +8,7 @@
 #include "operations/history/audit_trail.hpp"
 #include "operations/monitor/master_discovery.hpp"
 #include "operations/monitor/rollout_directory.hpp"
+#include "planning/planner/revision/device_index.hpp"
 #include "planning/planner/revision/element_matching.hpp"
 #include "planning/planner/revision/zone_ownership.hpp"
 #include "platform/runtime/socket_table.hpp"
@@ -64,7 +65,7 @@ class OrderContinuityCheck {
       }
       kept_zones_.insert(id);
     }
-    add_continued_plant();
+    add_continued_plant(list_zones_with_remaining_plant(plan));
     for (const MasterConfig& master : files_.running) {
       for (const ZoneConfig& zone : master.zones) {
         for (const ZoneTerminal& breaker : zone.breakers) {
@@ -116,13 +117,14 @@ class OrderContinuityCheck {
   }
 
  private:
-  /// Plant that keeps its name keeps its blocks under a new id, and so does a busbar that joins others.
-  void add_continued_plant() {
+  /// Plant that remains, or keeps its name, keeps its blocks under a new id, and so does a busbar that joins others.
+  void add_continued_plant(const std::set<ZoneId>& remaining_zones) {
     const ZonesById running_zones = index_master_zones(files_.running);
     for (const auto& [id, zone] : planned_zones_) {
       for (const ZonePredecessor& predecessor : zone.get_predecessors()) {
         const auto running = running_zones.find(predecessor.zone);
-        if (running == running_zones.end() || !have_same_plant_name(running->second, zone)) {
+        if (running == running_zones.end() ||
+            (!remaining_zones.contains(predecessor.zone) && !have_same_plant_name(running->second, zone))) {
           continue;
         }
         kept_zones_.insert(predecessor.zone);

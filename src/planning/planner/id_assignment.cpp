@@ -243,9 +243,23 @@ class IdAssignment {
     }
   }
 
-  /// Masters with old and new files must agree on the breakers of a branch's zone, whose records carry no digest.
-  static void check_renamed_branch(const BranchIdentity& known, const BranchIdentity& current) {
-    if (known.kind != current.kind || known.buses != current.buses) {
+  /// Masters with old and new files must agree on the breakers of a branch's zone, whose records carry no digest. So a
+  /// branch with other buses gets new ids. In the same substations it is still the same plant, which its name tells.
+  void check_renamed_branch(const BranchIdentity& known, const BranchIdentity& current) const {
+    const auto list_substations = [&](const BranchIdentity& branch) {
+      std::multiset<NodeId> substations;
+      for (const BusIdentity& bus : registry_.buses) {
+        if (std::ranges::binary_search(branch.buses, bus.id)) {
+          substations.insert(bus.substation);
+        }
+      }
+      return substations;
+    };
+    const auto is_same_plant = [&] {
+      return list_substations(known) == list_substations(current) &&
+             std::ranges::count(registry_.branches, known.name, &BranchIdentity::name) == 1;
+    };
+    if (known.kind != current.kind || (known.buses != current.buses && !is_same_plant())) {
       throw IdError(fmt::format(
           R"(--rename: "{}" {} than the element it replaces, so it is a new element and needs new ids. Rename it )"
           "in a revision of its own, or omit this --rename after lifting the old element's blocks and deleting its "

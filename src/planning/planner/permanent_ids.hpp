@@ -49,7 +49,7 @@ struct BranchIdentity {
   ZoneId zone{};
   /// See ZoneConfig::plant_tag.
   std::optional<std::uint32_t> plant_tag;
-  /// Not stored. The user has declared that `name` is this branch, so another `kind` or other `buses` are an error.
+  /// Not stored. The user has declared that `name` is this branch, so another `kind` or other substations are an error.
   bool is_declared = false;
 };
 BOOST_DESCRIBE_STRUCT(BranchIdentity, (), (name, kind, buses, zone, plant_tag))

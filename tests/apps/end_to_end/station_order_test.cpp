@@ -115,6 +115,18 @@ TEST_F(StationOrderTest, BlockBetweenThePlanAndItsDeploymentFollowsTheBreaker) {
   expect_zone_inhibition("ALD_A", "operator_block");
 }
 
+TEST_F(StationOrderTest, BlockedBreakerMayBeRenamedWhileItGetsANewId) {
+  write_plan("run");
+  restart_nodes();
+  run_order("run", {"block", "--breaker", "CB1"}, 0);
+  add_fourth_breaker();
+  edit_grid("CB1", "Q1");
+  revise_plan("run", {"--rename", "CB1", "Q1"});
+  restart_nodes();
+  expect_blocks(ElementsAre("0 Aldwick/Q1"));
+  expect_zone_inhibition("ALD_A", "operator_block");
+}
+
 TEST_F(StationOrderTest, RolloutTakesABlockToABreakerWithANewId) {
   write_plan("run");
   restart_nodes();

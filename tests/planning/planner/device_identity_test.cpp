@@ -222,6 +222,19 @@ TEST_F(DeviceIdentity, ALineKeepsItsOverrideWhenItGainsADisconnector) {
   EXPECT_EQ(read_settings("AB"), (ZoneSettings{.pickup_milli_pu = 900, .trip_delay = 100ms}));
 }
 
+TEST_F(DeviceIdentity, CircuitsThatExchangeTheirNamesAtANewSectionKeepTheirOverridesAndPredecessors) {
+  set_overrides({{"North", delayed}});
+  const ZoneId old_id{read_ids().at("zone North")};
+  tables["buses"] += "Section,D,220,5,0\n";
+  replace_text("BusC,BusD", "BusC,Section");
+  plan_tables(rename_elements({{"North", "South"}, {"South", "North"}}));
+  EXPECT_EQ(read_settings("South").trip_delay, 100ms);
+  EXPECT_EQ(read_settings("North").trip_delay, 0ms);
+  const std::vector<ZoneConfig> zones = read_master().master.zones;
+  EXPECT_THAT(std::ranges::find(zones, "South", &ZoneConfig::name)->predecessors,
+              testing::Optional(testing::ElementsAre(testing::Field(&ZonePredecessor::zone, old_id))));
+}
+
 TEST_F(DeviceIdentity, ADelayThatEqualsTheDefaultStaysTheZonesOwn) {
   set_overrides({{"AB", {{"trip_delay_ms", 0}}}, {"AD", {{"trip_delay_ms", 40}}}, {"North", {{"slope1_percent", 35}}}});
   plan_tables({"--trip-delay-ms", "40"});

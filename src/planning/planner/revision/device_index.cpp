@@ -1,5 +1,7 @@
 #include "planning/planner/revision/device_index.hpp"
 
+#include "planning/planner/revision/element_matching.hpp"
+
 namespace wabp {
 
 DeviceIndex::DeviceIndex(const Plan& plan) {
@@ -53,6 +55,26 @@ DeviceIndex::DeviceKey DeviceIndex::make_device_key(const TerminalIdentity& iden
   }
   const bool is_branch_end = !identity.switchgear && branch_names_.contains(identity.element);
   return {std::nullopt, false, identity.bus, is_branch_end ? branch_names_.at(identity.element) : ""};
+}
+
+std::set<ZoneId> list_zones_with_remaining_plant(const Plan& plan) {
+  std::set<ZoneId> zones;
+  const NameIndices branches = index_names(plan.grid.branches);
+  for (const BranchIdentity& branch : plan.registry.branches) {
+    if (branches.contains(branch.name)) {
+      zones.insert(branch.zone);
+    }
+  }
+  for (BusIndex bus = 0; bus < plan.grid.buses.size(); ++bus) {
+    zones.insert(plan.permanent_ids.get_id(get_bus_zone(plan, bus).id));
+  }
+  const DeviceIndex devices(plan);
+  for (const TerminalId terminal : plan.permanent_ids.terminals) {
+    for (const TerminalIdentity* identity : devices.get_device_identities(terminal)) {
+      zones.insert(identity->breaker_failure_zone);
+    }
+  }
+  return zones;
 }
 
 }  // namespace wabp

@@ -40,4 +40,7 @@ class DeviceIndex {
   std::map<DeviceKey, std::vector<const TerminalIdentity*>> device_identities_;
 };
 
+/// Returns the permanent ids of the present and former zones whose branch, bus or breaker `plan` has, under any id.
+std::set<ZoneId> list_zones_with_remaining_plant(const Plan& plan);
+
 }  // namespace wabp

@@ -291,7 +291,13 @@ void record_zone_predecessors(const SuccessorPairs<ZoneId>& pairs, const PlantIn
 }  // namespace
 
 void record_predecessors(const Plan& previous, Plan& plan) {
-  const PlantIndex previous_plant(previous);
+  PlantIndex previous_plant(previous);
+  for (const BranchIdentity& branch : plan.registry.branches) {
+    // The registry has the names after the revision's renames.
+    if (const auto entry = previous_plant.branches.find(branch.zone); entry != previous_plant.branches.end()) {
+      entry->second.name = branch.name;
+    }
+  }
   const PlantIndex revised_plant(plan);
   const SuccessorSearch search(previous_plant, revised_plant);
   record_breaker_predecessors(search.breaker_pairs, plan.registry);
