@@ -30,6 +30,11 @@ no later order. A copy now signs no setting at all.
 
 `spec/rollout_copy.pml` has two directories, three orders, five commands and a revoked key: 87,000 states. It fails without each of six rules. Its areas are atomic registers, because `rollout.pml` covers the quorums. It has no area orders and no second `begin`.
 
+## Measurements
+
+`wabp campaign --class zone_move`, 40 runs from seed 77000 and 30 from 78000, had 140 commits, 136 aborts and 189 crashed commands without a failure. Every zone was armed within 432 ms. The campaign uses one directory, so only
+the model and the tests cover copies. Two runs of the independent check with the profile `rollouts` found no violation.
+
 ## What remains
 
 - A snapshot of the file system or the virtual machine keeps the time of change. Such a directory misses a saved block that no answering master has, but lifts none.
