@@ -227,9 +227,13 @@ class GoosePositionTest : public testing::Test {
   static constexpr std::uint8_t kOn = 0x80;
 
   struct ConstantSource : MeasurementSource {
-    const Measurement* read_measurement(Timestamp /*now*/) override { return &measurement; }
+    const Measurement* read_measurement(Timestamp now) override {
+      measurement.tick = to_tick(now - tick_age);
+      return &measurement;
+    }
     Timestamp get_wakeup_time(Tick required_tick) const override { return required_tick; }
     Measurement measurement{.terminals = std::vector<TerminalMeasurement>(2)};
+    Duration tick_age{};
   };
 
   /// Returns whether the breaker is open after the message.
@@ -321,15 +325,17 @@ TEST_F(GoosePositionTest, TripInputIsABooleanThatAppliesFromItsArrival) {
     receive_data({.st_num = st_num}, {kBooleanDataTag, 1, value, kBitStringDataTag, 3, 3, quality, 0});
   };
   const auto read_inputs = [&](Duration age) {
-    constant->measurement.tick = to_tick(now - age);
+    constant->tick_age = age;
     return source.read_measurement(now)->terminals[0].trip_inputs;
   };
   // An input that is asserted when it becomes valid has no rising edge.
+  constant->tick_age = 1ms;
   receive_trip(1, 1);
   EXPECT_EQ(read_inputs(1ms), (TripInputs{3, 0, 0}));
   EXPECT_EQ(read_inputs(0ms), (TripInputs{3, 2, 2}));
   receive_trip(2, 0);
   now += 10ms;
+  constant->tick_age = 1ms;
   receive_trip(3, 1);
   EXPECT_EQ(read_inputs(1ms), (TripInputs{3, 2, 0}));
   EXPECT_EQ(read_inputs(0ms), (TripInputs{3, 2, 2}));
@@ -340,6 +346,36 @@ TEST_F(GoosePositionTest, TripInputIsABooleanThatAppliesFromItsArrival) {
   EXPECT_EQ(read_inputs(0ms), (TripInputs{3, 0, 0}));
 }
 
+TEST_F(GoosePositionTest, ChangesDuringAStallApplyFromTheTickOfTheirArrival) {
+  const auto constant = std::make_shared<ConstantSource>();
+  source = {make_test_station(), {{.terminal = "line", .gocb_ref = "bay"}}, constant};
+  EXPECT_FALSE(receive_position({.st_num = 1}, kOn));
+  // The breaker opens after 20 ms and recloses after 40 ms, while no further tick is read.
+  for (std::uint32_t st_num = 1; const std::uint8_t position : {kOff, kOn, kOn}) {
+    now += 20ms;
+    constant->tick_age += 20ms;
+    receive_position({.st_num = ++st_num}, position);
+  }
+  for (int offset_ms = 1; offset_ms <= 60; ++offset_ms) {
+    constant->tick_age -= 1ms;
+    EXPECT_EQ(is_open(), offset_ms >= 20 && offset_ms < 40) << offset_ms;
+  }
+}
+
+TEST_F(GoosePositionTest, ChatterDuringAStallIsUnknownAndThenFollowed) {
+  const auto constant = std::make_shared<ConstantSource>();
+  source = {make_test_station(), {{.terminal = "line", .gocb_ref = "bay"}}, constant};
+  receive_position({.st_num = 1}, kOn);
+  for (std::uint32_t st_num = 2; st_num <= 50; ++st_num) {
+    now += 1ms;
+    constant->tick_age += 1ms;
+    receive_position({.st_num = st_num}, st_num % 2 == 0 ? kOff : kOn);
+  }
+  EXPECT_FALSE(source.read_measurement(now)->terminals[0].has_position);
+  constant->tick_age = {};
+  EXPECT_TRUE(is_open());
+}
+
 TEST_F(GoosePositionTest, TripInputIsNoDoublePointAndHasALimit) {
   std::vector<GoosePositionInput> inputs{{.terminal = "line", .gocb_ref = "bay"},
                                          {.terminal = "line", .gocb_ref = "other"}};
@@ -347,7 +383,6 @@ TEST_F(GoosePositionTest, TripInputIsNoDoublePointAndHasALimit) {
   source = {make_test_station(), {}, constant, inputs};
   receive_position({.st_num = 1}, kOn);
   EXPECT_TRUE(source.has_failed_input(now));
-  constant->measurement.tick = to_tick(now);
   EXPECT_EQ(source.read_measurement(now)->terminals[0].trip_inputs, (TripInputs{3, 0, 0}));
   while (inputs.size() <= TripInputs::kMaxCount) {
     inputs.push_back({.terminal = "line", .gocb_ref = "bay", .entry_index = inputs.size()});

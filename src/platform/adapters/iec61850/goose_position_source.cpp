@@ -110,11 +110,22 @@ void GoosePositionSource::Subscription::update_position(const GoosePdu& pdu) {
     travel_deadline = received_at + (input.disconnector ? kDisconnectorTravelTimeout : kBreakerTravelTimeout);
   }
   if (previous != is_open) {
-    value_received_at = received_at;
-    was_valid = previous.has_value();
+    if (pending_changes.size() == pending_changes.capacity()) {
+      // The value of a chattering input is unknown until the oldest change that is kept.
+      pending_changes.erase(pending_changes.begin());
+      is_open_at_tick.reset();
+    }
+    pending_changes.push_back({received_at, is_open});
   }
   if (is_open.has_value()) {
     layout_digest = digest;
+  }
+}
+
+void GoosePositionSource::Subscription::apply_changes(Tick tick) {
+  while (!pending_changes.empty() && pending_changes.front().received_at <= tick) {
+    is_open_at_tick = pending_changes.front().is_open;
+    pending_changes.erase(pending_changes.begin());
   }
 }
 
@@ -158,7 +169,8 @@ void GoosePositionSource::on_frame(ByteSpan frame, Timestamp received_at) {
     if (pdu->gocb_ref == subscription.input.gocb_ref &&
         (subscription.is_expired(received_at) || subscription.is_newer(*pdu))) {
       if (subscription.is_expired(received_at)) {
-        subscription.is_open.reset();
+        subscription.is_open = subscription.is_open_at_tick = std::nullopt;
+        subscription.pending_changes.clear();
         subscription.travel_deadline = {};
       }
       subscription.received_at = received_at;
@@ -177,13 +189,14 @@ const Measurement* GoosePositionSource::read_measurement(Timestamp now) {
     return nullptr;
   }
   measurement_ = *measurement;
-  for (const Subscription& subscription : subscriptions_) {
-    const bool has_position = !subscription.is_expired(now) && subscription.is_open.has_value();
+  for (Subscription& subscription : subscriptions_) {
+    subscription.apply_changes(measurement_.tick);
+    const bool has_position = !subscription.is_expired(now) && subscription.is_open_at_tick.has_value();
     if (subscription.trip_input_mask != 0) {
       add_trip_input(subscription, has_position);
       continue;
     }
-    const bool is_open = has_position && *subscription.is_open;
+    const bool is_open = has_position && *subscription.is_open_at_tick;
     for (std::size_t index = 0; index < subscription.disconnector_masks.size(); ++index) {
       const std::uint8_t mask = subscription.disconnector_masks[index];
       TerminalMeasurement& terminal = measurement_.terminals[index];
@@ -202,12 +215,10 @@ const Measurement* GoosePositionSource::read_measurement(Timestamp now) {
 void GoosePositionSource::add_trip_input(const Subscription& subscription, bool is_valid) {
   TripInputs& inputs = measurement_.terminals[subscription.terminal_index].trip_inputs;
   const std::uint8_t mask = subscription.trip_input_mask;
-  const bool is_true = is_valid && subscription.is_open == false;
-  // The samples arrive later than the message, and an earlier tick would shorten the breaker-failure timeout.
-  const bool is_early = is_true && measurement_.tick < subscription.value_received_at;
+  const bool is_true = is_valid && subscription.is_open_at_tick == false;
   inputs.configured |= mask;
-  inputs.valid = is_valid && !(is_early && !subscription.was_valid) ? inputs.valid | mask : inputs.valid & ~mask;
-  inputs.asserted = is_true && !is_early ? inputs.asserted | mask : inputs.asserted & ~mask;
+  inputs.valid = is_valid ? inputs.valid | mask : inputs.valid & ~mask;
+  inputs.asserted = is_true ? inputs.asserted | mask : inputs.asserted & ~mask;
 }
 
 bool GoosePositionSource::has_failed_input(Timestamp now) const {

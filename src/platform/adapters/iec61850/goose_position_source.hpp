@@ -26,6 +26,11 @@ class GoosePositionSource final : public MeasurementSource, public FrameHandler 
   bool has_failed_input(Timestamp now) const override;
 
  private:
+  struct ValueChange {
+    Timestamp received_at;
+    std::optional<bool> is_open;
+  };
+
   struct Subscription {
     GoosePositionInput input;
     std::size_t terminal_index = 0;
@@ -33,9 +38,10 @@ class GoosePositionSource final : public MeasurementSource, public FrameHandler 
     std::vector<std::uint8_t> disconnector_masks{};
     /// Of a trip input: its bit in TripInputs. Its boolean is true unless `is_open`.
     std::uint8_t trip_input_mask = 0;
-    /// When the first message with the present value arrived, and whether a valid value preceded it.
-    Timestamp value_received_at;
-    bool was_valid = false;
+    /// `is_open` as of the latest tick that was read, and its later changes, oldest first. The samples of a tick arrive
+    /// after its messages, and long after them if the process was stalled.
+    std::optional<bool> is_open_at_tick;
+    StaticVector<ValueChange, 16> pending_changes;
     Timestamp received_at;
     /// The end of the last message's time allowed to live.
     Timestamp expires_at;
@@ -54,6 +60,7 @@ class GoosePositionSource final : public MeasurementSource, public FrameHandler 
     bool is_expired(Timestamp now) const;
     bool is_newer(const GoosePdu& pdu) const;
     void update_position(const GoosePdu& pdu);
+    void apply_changes(Tick tick);
   };
 
   void add_trip_input(const Subscription& subscription, bool is_valid);
