@@ -18,6 +18,7 @@ constexpr Duration kHandoverTolerance = kStatusInterval * 3 / 2;
 EventPublisher::EventPublisher(const MasterDaemonConfig& config, const HistorySource& log, EventFeed& feed,
                                Duration now)
     : catalog_(config),
+      feed_(feed),
       event_log_({&catalog_, log.read_page, log.query_progress}, feed, now),
       started_at_(now),
       sampled_at_(now),
@@ -28,9 +29,6 @@ EventPublisher::EventPublisher(const MasterDaemonConfig& config, const HistorySo
 }
 
 void EventPublisher::update_state(const MasterStatus& status, Duration now) {
-  if (std::exchange(status_time_, status.time) != status.time) {
-    sampled_at_ = now;
-  }
   update_.time_tag = {to_tick(status.time + (now - sampled_at_)), !status.alarms.contains(Alarm::clock_fault)};
   if (now - started_at_ < kAlarmStartDelay || now - sampled_at_ > kMaxStatusAge) {
     update_.on_addresses.reset();
@@ -55,6 +53,11 @@ bool EventPublisher::detect_event_loss(const LogStatus& log) {
 }
 
 void EventPublisher::publish_events(const MasterStatus& status, Duration now) {
+  if (std::exchange(status_time_, status.time) != status.time) {
+    sampled_at_ = now;
+    // The clock may have been ahead at the start.
+    feed_.correct_start_time(status.time - status.clock_error - (now - started_at_));
+  }
   const std::vector<FaultEvent> faults = event_log_.log_entries(now);
   event_log_.log_alarms(status, now);
   substation_refusal_count_ += std::ranges::count_if(faults, &FaultEvent::is_substation_refusal);

@@ -25,6 +25,7 @@ class EventPublisher {
   bool detect_event_loss(const LogStatus& log);
 
   AreaCatalog catalog_;
+  EventFeed& feed_;
   MasterEventLog event_log_;
   std::optional<Outstation> outstation_;
   Duration started_at_;

@@ -10,7 +10,7 @@ bool is_final_outcome(std::string_view outcome) {
 
 }  // namespace
 
-void FaultTracker::add_entry(const LogEntry& entry, ByteSpan bytes, Duration now) {
+void FaultTracker::add_entry(const LogEntry& entry, ByteSpan bytes, Duration now, bool is_context) {
   if (const auto* refusal = std::get_if<RefusalEntry>(&entry); refusal != nullptr && refusal->is_outage()) {
     return;
   }
@@ -19,7 +19,16 @@ void FaultTracker::add_entry(const LogEntry& entry, ByteSpan bytes, Duration now
   if (TrackedWindow& tracked = position->second; !is_final_outcome(tracked.reported_outcome)) {
     tracked.history.entries.emplace(bytes.begin(), bytes.end());
     tracked.history.decision_copy_count |= get_decision(entry) != nullptr ? 1U : 0U;
-    changed_windows_.insert(window);
+    tracked.is_context &= is_context;
+    // A context entry may change the row of any window nearby.
+    const TickInterval starts = tracked.is_context ? grouper_.get_context_range(window.start, window.start)
+                                                   : TickInterval{window.start, window.start + 1ms};
+    const auto end = windows_.lower_bound({window.zone, window.stage, starts.until});
+    for (auto other = windows_.lower_bound({window.zone, window.stage, starts.from}); other != end; ++other) {
+      if (!other->second.is_context) {
+        changed_windows_.insert(other->first);
+      }
+    }
   }
   if (is_new) {
     arrivals_.push_back(window);
@@ -60,7 +69,10 @@ bool FaultTracker::report_row(const Window& window, Duration now, std::vector<Fa
   for (const RefusalEntry& entry : row.get_entries<RefusalEntry>()) {
     is_reported |= windows_.at(entry.refusal.window).reported_outcome == outcome;
   }
-  if (!is_reported) {
+  const std::size_t missing_count = summary["missing_substations"].size();
+  const bool has_other_proofs =
+      std::exchange(head.reported_missing_count, missing_count) != missing_count && outcome == get_name(Outcome::late);
+  if (!is_reported || has_other_proofs) {
     const bool is_substation_refusal =
         outcome == "refused" && std::ranges::none_of(row.get_entries<RefusalEntry>(), [&](const RefusalEntry& entry) {
           return is_master(catalog_.get_area(), entry.reporter);

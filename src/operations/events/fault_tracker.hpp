@@ -25,8 +25,9 @@ class FaultTracker {
   explicit FaultTracker(const AreaCatalog& catalog)
       : catalog_(catalog), grouper_(catalog.get_area().timing.window_length) {}
 
-  /// `entry` must have a window, and `bytes` is its encoding. `now` is a monotonic time.
-  void add_entry(const LogEntry& entry, ByteSpan bytes, Duration now);
+  /// `entry` must have a window, and `bytes` is its encoding. `now` is a monotonic time. With `is_context`, the entry
+  /// causes no event of its own, but counts in the row of another entry.
+  void add_entry(const LogEntry& entry, ByteSpan bytes, Duration now, bool is_context = false);
 
   /// Returns the rows that are new, or whose outcome has changed, oldest first.
   std::vector<FaultEvent> take_events(Duration now);
@@ -37,6 +38,9 @@ class FaultTracker {
     Duration settles_at{};
     /// Empty until a row with this window has been reported.
     std::string reported_outcome;
+    /// Of that report. A late row gains a substation with each proof.
+    std::size_t reported_missing_count = 0;
+    bool is_context = true;
   };
 
   /// Returns the row that contains the entries of `window`.

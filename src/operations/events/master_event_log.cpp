@@ -52,6 +52,11 @@ MasterEventLog::MasterEventLog(const HistorySource& log, EventFeed& feed, Durati
 
 MasterEventLog::~MasterEventLog() {
   log_entries(Duration{});
+  // A substation has a line of its own for each of its refusals.
+  std::vector<RefusalEntry> refusals = refusal_verifier_.take_pending_refusals();
+  std::erase_if(refusals,
+                [this](const RefusalEntry& entry) { return !is_master(catalog_.get_area(), entry.reporter); });
+  add_verified_refusals({std::move(refusals)}, Duration{});
   log_entries(Duration::max() / 2);
 }
 
@@ -77,17 +82,28 @@ void MasterEventLog::log_entry(const LogEntry& entry) {
   }
 }
 
-std::vector<FaultEvent> MasterEventLog::log_entries(Duration now) {
-  for (const RefusalEntry& refusal : refusal_verifier_.take_verified_refusals(now)) {
-    faults_.add_entry(refusal, encode_entry(refusal), now);
+void MasterEventLog::add_verified_refusals(const VerifiedRefusals& verified, Duration now) {
+  // The verification has let them settle.
+  const Duration arrived_at = now - FaultTracker::kSettlingTime;
+  for (const RefusalEntry& refusal : verified.refusals) {
+    faults_.add_entry(refusal, encode_entry(refusal), arrived_at);
   }
-  const std::uint64_t dropped_count = feed_.read_entries([&](const LogEntry& entry, ByteSpan bytes) {
-    if (RefusalVerifier::needs_verification(entry, catalog_.get_area())) {
-      refusal_verifier_.add_refusal(std::get<RefusalEntry>(entry), now);
-    } else if (get_window(entry) != nullptr) {
-      faults_.add_entry(entry, bytes, now);
-    } else {
+  for (const ByteVector& bytes : verified.decision_entries) {
+    if (LogEntry entry; decode_entry(bytes, entry)) {
+      faults_.add_entry(entry, bytes, now, /*is_context=*/true);
+    }
+  }
+}
+
+std::vector<FaultEvent> MasterEventLog::log_entries(Duration now) {
+  add_verified_refusals(refusal_verifier_.take_verified_refusals(now), now);
+  const std::uint64_t dropped_count = feed_.read_entries([&](const LogEntry& entry, ByteSpan bytes, bool is_context) {
+    if (get_window(entry) == nullptr) {
       log_entry(entry);
+    } else if (!RefusalVerifier::needs_verification(entry)) {
+      faults_.add_entry(entry, bytes, now, is_context);
+    } else if (!is_context) {
+      refusal_verifier_.add_refusal(std::get<RefusalEntry>(entry), now);
     }
   });
   log_dropped_events(dropped_count);

@@ -35,6 +35,7 @@ class MasterEventLog {
   bool take_loss_flag() { return std::exchange(has_lost_events_, false); }
 
  private:
+  void add_verified_refusals(const VerifiedRefusals& verified, Duration now);
   void log_entry(const LogEntry& entry);
   void log_conditions(const SubstationLinkStatus& link);
 

@@ -39,7 +39,7 @@ void SubstationEventLog::run_thread(const std::stop_token& stop_token) {
   std::unique_lock lock(mutex);
   for (bool is_started = false, is_last = false; !is_last;) {
     is_last = stop_signal.wait_for(lock, stop_token, kPollInterval, [&] { return stop_token.stop_requested(); });
-    log_dropped_events(feed_.read_entries([this](const LogEntry& entry, ByteSpan) { log_entry(entry); }));
+    log_dropped_events(feed_.read_entries([this](const LogEntry& entry, ByteSpan, bool) { log_entry(entry); }));
     while (alarm_changes_.pop(change)) {
       if (is_started) {
         log_change();

@@ -3,6 +3,9 @@
 namespace wabp {
 namespace {
 
+/// Longer than any row lasts.
+constexpr Duration kContextLength = 3s;
+
 bool is_event(const LogEntry& entry) {
   if (const auto* command = std::get_if<CommandEntry>(&entry)) {
     return command->verdict != Verdict::duplicate;
@@ -33,21 +36,26 @@ void EventFeed::add_own_entry(const LogEntry& entry) {
 void EventFeed::add_merged_entry(const LogEntry& entry) {
   const Window* window = get_window(entry);
   const auto* order = std::get_if<OrderEntry>(&entry);
-  const bool is_recent = window != nullptr ? window->start >= started_at_
-                                           : order != nullptr && order->signed_order.order.issued_at >= started_at_;
-  if (!is_recent && (window != nullptr || order != nullptr)) {
+  if (window == nullptr && order == nullptr) {
+    return;
+  }
+  const Timestamp time = window != nullptr ? window->start : order->signed_order.order.issued_at;
+  const Timestamp started_at = started_at_;
+  if (time < started_at) {
     mark_earlier_history();
   }
+  const bool is_recent = time >= started_at - (window != nullptr ? kContextLength : Duration{});
   if (is_recent && is_event(entry) && !merged_entries_.push_encoded(entry)) {
     ++dropped_count_;
   }
 }
 
-std::uint64_t EventFeed::read_entries(const std::function<void(const LogEntry&, ByteSpan)>& visitor) {
+std::uint64_t EventFeed::read_entries(const std::function<void(const LogEntry&, ByteSpan, bool)>& visitor) {
   for (ByteQueue* queue : {&own_entries_, &merged_entries_}) {
     while (const std::optional<ByteSpan> bytes = queue->pop_item()) {
       if (LogEntry entry; decode_entry(*bytes, entry)) {
-        visitor(entry, *bytes);
+        const Window* window = get_window(entry);
+        visitor(entry, *bytes, queue == &merged_entries_ && window != nullptr && window->start < started_at_.load());
       }
     }
   }

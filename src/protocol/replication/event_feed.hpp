@@ -13,6 +13,7 @@ namespace wabp {
 class EventFeed {
  public:
   /// Each of the two queues holds `capacity` bytes. Merged entries from before `started_at` are history, not events.
+  /// Those of the last seconds before it are passed as context, because they may decide a fault that still lasts.
   EventFeed(std::size_t capacity, Timestamp started_at);
 
   /// See ByteQueue.
@@ -28,11 +29,15 @@ class EventFeed {
   /// Reader: returns whether the log has shown a process or a fault from before `started_at`.
   bool has_earlier_history() const { return has_earlier_history_; }
 
-  /// Reader: visits the queued entries. Returns how many a full queue has dropped since the previous call.
-  std::uint64_t read_entries(const std::function<void(const LogEntry&, ByteSpan)>& visitor);
+  /// Reader: lowers `started_at` to `time`, the start of the process by the present clock.
+  void correct_start_time(Timestamp time) { started_at_ = std::min(started_at_.load(), time); }
+
+  /// Reader: visits the queued entries, with their encodings and whether they are only context. Returns how many a full
+  /// queue has dropped since the previous call.
+  std::uint64_t read_entries(const std::function<void(const LogEntry&, ByteSpan, bool)>& visitor);
 
  private:
-  Timestamp started_at_;
+  std::atomic<Timestamp> started_at_;
   ByteQueue own_entries_;
   ByteQueue merged_entries_;
   std::atomic<std::uint64_t> dropped_count_ = 0;

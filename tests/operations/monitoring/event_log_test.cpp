@@ -43,6 +43,17 @@ class EventLog : public LoggedArea {
     return take_lines();
   }
 
+  /// Passes the deadlines of the queued refusals, and waits for their query.
+  std::vector<FaultEvent> wait_for_events(MasterEventLog& log) {
+    log.log_entries(now);
+    std::vector<FaultEvent> events = log.log_entries(now += 10s);
+    for (int poll_count = 0; events.empty() && poll_count < 3000; ++poll_count) {
+      std::this_thread::sleep_for(10ms);
+      events = log.log_entries(now += 1ms);
+    }
+    return events;
+  }
+
   static RefusalEntry make_refusal(NodeId reporter, Duration offset, RefusalReason reason) {
     Window window = make_numbered_decision(5).window;
     window.start = to_tick(window.start + offset);
@@ -107,15 +118,71 @@ TEST_F(EventLog, SubstationsRefusalIsAnEventUnlessTheMastersCoverIt) {
             {.entries = {covered, listed, CoverageEntry{kPrimary, {}, Tick{5s}, {{kSubstation, Tick{}}}}}});
   feed.add_merged_entry(covered);
   feed.add_merged_entry(listed);
-  std::vector<FaultEvent> events;
-  for (int poll_count = 0; events.empty() && poll_count < 3000; ++poll_count) {
-    std::this_thread::sleep_for(10ms);
-    events = event_log->log_entries(now += 1s);
-  }
+  const std::vector<FaultEvent> events = wait_for_events(*event_log);
   ASSERT_EQ(events.size(), 1);
   EXPECT_EQ(events[0].window, listed.refusal.window);
   EXPECT_TRUE(events[0].is_substation_refusal);
   EXPECT_THAT(poll_lines(10s), ElementsAre(AllOf(StartsWith("fault refused"), HasSubstr("no_holder"))));
+}
+
+TEST_F(EventLog, OwnRefusalIsReportedIfTheLogLacksIt) {
+  feed.add_own_entry(make_refusal(kPrimary, 0s, RefusalReason::missing_frames));
+  EXPECT_THAT(wait_for_events(*event_log), testing::SizeIs(1));
+  write_log(primary.runtime.data_directory, {});
+  feed.add_own_entry(make_refusal(kPrimary, 5s, RefusalReason::missing_frames));
+  EXPECT_THAT(wait_for_events(*event_log), testing::SizeIs(1));
+  feed.add_own_entry(make_refusal(kPrimary, 10s, RefusalReason::missing_frames));
+  event_log.reset();
+  EXPECT_THAT(take_lines(), AllOf(testing::SizeIs(3), testing::Each(StartsWith("fault refused"))));
+}
+
+TEST_F(EventLog, StalledQueryDelaysARefusalOnlyUntilItsTimeout) {
+  std::promise<void> stall_end;
+  own_log.read_page = [end = stall_end.get_future().share()](const PageQuery&) -> LogPage {
+    end.wait();
+    throw StoreError("the disk has failed");
+  };
+  event_log.emplace(own_log, feed, now);
+  feed.add_own_entry(make_refusal(kPrimary, 0s, RefusalReason::missing_frames));
+  EXPECT_THAT(poll_lines(1s), IsEmpty());
+  EXPECT_THAT(poll_lines(RefusalVerifier::kQueryTimeout + 1ms), ElementsAre(StartsWith("fault refused")));
+  stall_end.set_value();
+}
+
+TEST_F(EventLog, RestartedMasterReportsTheTripThatOverridesItsRefusal) {
+  const Tick started_at = make_numbered_decision(5).window.start + 100ms;
+  const RefusalEntry refusal = make_refusal(kPrimary, 0s, RefusalReason::window_closed);
+  // The previous process has merged the trip.
+  write_log(primary.runtime.data_directory, {.entries = {make_command_entry(5), refusal}});
+  EventFeed first_feed(4096, started_at);
+  MasterEventLog first_log(own_log, first_feed, now);
+  first_feed.add_own_entry(refusal);
+  wait_for_events(first_log);
+  EXPECT_THAT(take_lines(), ElementsAre(StartsWith("trip on_time")));
+  // The trip is merged after the refusal has been reported.
+  write_log(primary.runtime.data_directory, {.entries = {refusal}});
+  EventFeed second_feed(4096, started_at);
+  MasterEventLog second_log(own_log, second_feed, now);
+  second_feed.add_own_entry(refusal);
+  wait_for_events(second_log);
+  second_feed.add_merged_entry(make_command_entry(5));
+  second_log.log_entries(now);
+  EXPECT_THAT(take_lines(), ElementsAre(StartsWith("fault refused"), StartsWith("trip on_time")));
+}
+
+TEST_F(EventLog, LateTripIsLoggedAgainWithEachProof) {
+  constexpr NodeId kFarSubstation{5};
+  primary.master.zones[0].breakers.push_back({TerminalId{2}, kFarSubstation});
+  const AreaCatalog catalog(primary);
+  MasterEventLog log({&catalog, own_log.read_page, own_log.query_progress}, feed, now);
+  feed.add_own_entry(make_decision_entry(kPrimary, 5));
+  log.log_entries(now);
+  for (std::size_t count = 0; const NodeId substation : {kSubstation, kFarSubstation}) {
+    feed.add_merged_entry(OutcomeEntry{substation, make_numbered_decision(5).window, Outcome::late});
+    const std::vector<FaultEvent> events = log.log_entries(now += 1s);
+    ASSERT_EQ(events.size(), 1);
+    EXPECT_EQ(events[0].summary["missing_substations"].size(), ++count);
+  }
 }
 
 TEST_F(EventLog, MergedHistoryIsNoEventAndOverflowIsReported) {

@@ -20,7 +20,7 @@ TEST_F(OutstationServer, ServesTheStateAndItsChanges) {
   feed.add_own_entry(make_command_entry(5));
   feed.add_own_entry(make_command_entry(1000, Verdict::shadow));
   feed.add_own_entry(make_decision_entry(kPrimary, 2000));
-  feed.add_own_entry(RefusalEntry{kPrimary, {make_numbered_decision(3000).window}});
+  feed.add_own_entry(RefusalEntry{kPrimary, {make_numbered_decision(3000).window, RefusalReason::bad_quality}});
   feed.add_own_entry(RefusalEntry{kPrimary, {make_numbered_decision(4000).window, RefusalReason::cleared_by_main}});
   publish_status();
   publish_status(1s);
@@ -117,12 +117,30 @@ TEST_F(OutstationServer, SubstationsRefusalIsPulsedAndCounted) {
   write_log(primary.runtime.data_directory, {.entries = {refusal}});
   start_server();
   feed.add_merged_entry(refusal);
+  publish_status();
+  publish_status(10s);
   for (int poll_count = 0; publisher->get_substation_refusal_count() == 0 && poll_count < 3000; ++poll_count) {
     std::this_thread::sleep_for(10ms);
-    publish_status();
+    publish_status(1ms);
   }
   EXPECT_EQ(read_events(), (Events{{1'000'147, 1}, {1'000'147, 0}}));
   EXPECT_EQ(publisher->get_substation_refusal_count(), 1);
+}
+
+TEST_F(OutstationServer, MergedTripIsAnEventAfterAStartWithTheClockAhead) {
+  EventFeed misdated_feed(4096, Timestamp{2h});
+  EventPublisher corrected(primary, get_history_sources(clients).front(), misdated_feed, now);
+  status.time = Timestamp{1h + 5s};
+  corrected.publish_events(status, now + 5s);
+  std::vector<Tick> starts;
+  for (const Duration start : {1h - 1min, 1h + 1min}) {
+    misdated_feed.add_merged_entry(make_command_entry(static_cast<int>(start / 1ms)));
+  }
+  misdated_feed.read_entries([&](const LogEntry& entry, ByteSpan /*bytes*/, bool is_context) {
+    EXPECT_FALSE(is_context);
+    starts.push_back(get_window(entry)->start);
+  });
+  EXPECT_THAT(starts, testing::ElementsAre(Tick{1h + 1min}));
 }
 
 TEST_F(OutstationServer, UnlistedClientIsDisconnected) {

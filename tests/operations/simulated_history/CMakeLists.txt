@@ -1,1 +1,1 @@
-wabp_add_tests(simulated_history wabp_campaign wabp_history)
+wabp_add_tests(simulated_history wabp_campaign wabp_events)

@@ -1,3 +1,4 @@
+#include "operations/events/master_event_log.hpp"
 #include "operations/simulated_history/simulated_history.hpp"
 
 namespace wabp {
@@ -39,6 +40,25 @@ TEST_P(MasterWithoutFrames, AddsNoRowOfAZoneThatItsPeerObserved) {
     EXPECT_THAT(list_outcomes(list_rows(history.get_sources(), {.order = order})),
                 testing::AllOf(testing::SizeIs(20), testing::Each("on_time")));
   }
+}
+
+TEST_P(MasterWithoutFrames, GivesNoEventForASupersededRefusal) {
+  const SimulatedHistory history = simulate_storm();
+  EventFeed feed(MasterEventLog::kFeedCapacity, Timestamp{});
+  MasterEventLog event_log(history.get_sources().back(), feed, 0s);
+  history.get_record().final_logs.back().for_each_entry(
+      [&](const LogEntry& entry, ByteSpan /*bytes*/) { feed.add_merged_entry(entry); });
+  // The log lacks this refusal, so its event shows that the query has ended.
+  RefusalEntry unlogged = list_logged_refusals(history).at(0);
+  unlogged.refusal.window.start += 5s;
+  feed.add_own_entry(unlogged);
+  EXPECT_THAT(event_log.log_entries(0s), testing::SizeIs(20));
+  std::vector<FaultEvent> events;
+  for (int poll_count = 0; events.empty() && poll_count < 3000; ++poll_count) {
+    events = event_log.log_entries(10s);
+    std::this_thread::sleep_for(10ms);
+  }
+  EXPECT_THAT(events, ElementsAre(testing::Field(&FaultEvent::window, unlogged.refusal.window)));
 }
 
 TEST_P(MasterWithoutFrames, IdOfASupersededRefusalResolves) {

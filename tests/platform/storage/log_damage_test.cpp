@@ -5,6 +5,7 @@
 #include "platform/storage/stored_format.hpp"
 #include "platform/storage/threaded_log_fixture.hpp"
 #include "protocol/replication/deterministic_log_service.hpp"
+#include "support/expected_failure.hpp"
 
 namespace wabp {
 namespace {
@@ -179,6 +180,16 @@ TEST_F(LogDamage, TornLastWriteIsNotDamage) {
       EXPECT_FALSE(is_salvaged()) << offset;
     }
   }
+}
+
+// See journal/bugs/damaged-last-commit-reads-as-torn.md.
+TEST_F(LogDamage, DamagedLastCommitIsNoticed) {
+  crash_image["log.sqlite-wal"][image_before_last_commit["log.sqlite-wal"].size() + 20] ^= 1;
+  EXPECT_THAT(find_lost_entries(crash_image), testing::IsEmpty());
+  crash_image.erase("log.sqlite-shm");
+  const auto lost_entries = find_lost_entries(crash_image);
+  EXPECT_THAT(lost_entries, has_known_bug("damage to the last commit reads as a torn write", testing::IsEmpty(),
+                                          testing::Each(testing::Ge(entry_count_before_last_commit))));
 }
 
 TEST_F(LogDamage, FlippedBitInTheWalLosesNoEntryOfAnySizeAndKeepsTheFiles) {

@@ -102,7 +102,7 @@ TEST_F(ThreadedLog, EventFeedHasOwnEntriesDuringAStallAndMergedOnesAfterIt) {
   std::vector<NodeId> masters;
   const auto count_events = [&] {
     feed.read_entries(
-        [&](const LogEntry& entry, ByteSpan) { masters.push_back(std::get<DecisionEntry>(entry).master); });
+        [&](const LogEntry& entry, ByteSpan, bool) { masters.push_back(std::get<DecisionEntry>(entry).master); });
     return masters.size();
   };
   get_service(kPrimary) =
