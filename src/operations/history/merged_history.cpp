@@ -493,7 +493,8 @@ void MergedHistory::load_page(Cursor& cursor, const LogPage& page) {
     const AreaConfig& area = cursor.source.catalog->get_area();
     if (const auto* refusal = std::get_if<RefusalEntry>(&entry); refusal != nullptr && refusal->is_outage()) {
       areas_.at(area.id).coverage.add_outage(refusal->reporter, get_outage_ticks(*refusal, area.timing));
-    } else if (const auto* epoch = std::get_if<EpochEntry>(&entry); epoch != nullptr && is_master(area, epoch->node)) {
+    }
+    if (const auto* epoch = std::get_if<EpochEntry>(&entry); epoch != nullptr && is_master(area, epoch->node)) {
       areas_.at(area.id).coverage.add_term_start(epoch->node, to_tick(epoch->time));
     } else if (const Window* window = get_window(entry)) {
       FaultHistory& fault = faults.try_emplace(*window, FaultHistory{cursor.source.catalog, *window}).first->second;

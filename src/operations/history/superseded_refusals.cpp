@@ -21,6 +21,9 @@ void erase_superseded_refusals(FaultHistory& window, const AreaCoverage& coverag
       return false;
     }
     const auto entry = decoder.read_value<RefusalEntry>();
+    if (entry.is_outage()) {
+      return true;
+    }
     const ZoneConfig* zone = window.catalog->find_zone(window.window.zone);
     if (entry.refusal.reason != RefusalReason::no_holder || zone == nullptr) {
       return false;

@@ -6,7 +6,8 @@
 namespace wabp {
 
 /// Erases each refusal that a substation wrote only because no confirmation reached it, if `coverage` shows that the
-/// masters observed it throughout the window. Their logs then hold the report of any fault.
+/// masters observed it throughout the window. Their logs then hold the report of any fault. Also erases each refusal
+/// of an outage, which is a gap.
 void erase_superseded_refusals(FaultHistory& window, const AreaCoverage& coverage);
 
 /// Returns whether `entry` is a master's refusal, and its peer in `area` covers each substation of the zone throughout

@@ -196,6 +196,9 @@ TEST_F(HistoryGaps, OutageRefusalsOfEarlierReleasesAreGaps) {
   EXPECT_EQ(query_history()["gaps"], make_gaps(0s, 9s));
   EXPECT_EQ(fault_count, 1);
   EXPECT_EQ(query_history({.first = kStart + 2s, .last = kStart + 3999ms})["gaps"], make_gaps(2s, 4s));
+  // Release 0.4.0 listed this id.
+  const Window window{kLoggedZone, 1, kStart + 90ms};
+  EXPECT_EQ(search_fault([&](auto /*zone*/) { return sources; }, window).fault.value().window, window);
 }
 
 TEST_F(HistoryGaps, LogsOfTheReleaseBeforeCoverageEntriesOpenWithTheirOutagesAsGaps) {
