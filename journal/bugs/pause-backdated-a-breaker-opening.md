@@ -6,6 +6,8 @@
 
 **Fix.** Each input queues its changes with their kernel timestamps, and a change applies from the first tick at or after it. That replaces the rising edge's special case, and keeps an opening and a reclosure within one stall. Beyond 16 waiting changes, the input is unknown until the oldest that is kept.
 
+The case then gave 63 and 64 ms, because the recorder took the positions that the monitor holds closed until the current ends. It now takes the input itself; `current_ended` has the other time.
+
 **Cost.** Without a stall, a position takes effect later by the streams' delay, which is when it changed.
 
-**Tests.** `GoosePositionTest.ChangesDuringAStallApplyFromTheTickOfTheirArrival` and `ChatterDuringAStallIsUnknownAndThenFollowed`. The fixture's source now dates its ticks; they had been constant.
+**Tests.** `GoosePositionTest.ChangesDuringAStallApplyFromTheTickOfTheirArrival` and `ChatterDuringAStallIsUnknownAndThenFollowed`, and `EventReport.OpeningHasTheTimeOfThePositionInputEvenIfCurrentFlows`. The fixture's source now dates its ticks; they had been constant.

@@ -47,7 +47,8 @@ DisturbanceRecorder::DisturbanceRecorder(const SubstationConfig& config, const S
   }
 }
 
-void DisturbanceRecorder::add_tick(const Measurement& measurement, std::span<const TerminalRecord> records) {
+void DisturbanceRecorder::add_tick(const Measurement& readings, std::span<const TerminalRecord> records) {
+  const Measurement& measurement = monitor_.get_completed(readings);
   if (measurement.tick <= last_tick_ || measurement.tick - last_tick_ > kMaxRecordingLength) {
     // Time has jumped, so no later sample continues the earlier ones.
     flush_entries();
@@ -63,7 +64,9 @@ void DisturbanceRecorder::add_tick(const Measurement& measurement, std::span<con
     return;
   }
   for (std::size_t index = 0; index < terminals_.size(); ++index) {
-    if (const TerminalMeasurement& reading = measurement.terminals[index];
+    // The entries date the position input itself, which the monitor holds closed until the current ends.
+    if (const TerminalMeasurement& reading =
+            (config_.terminals[index].opposite_of ? measurement : readings).terminals[index];
         reading.has_position && reading.is_breaker_closed != terminals_[index].is_closed) {
       update_position(index, reading.is_breaker_closed);
     }

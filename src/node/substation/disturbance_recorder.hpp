@@ -19,8 +19,8 @@ class DisturbanceRecorder {
 
   /// Undoes the source's exchange of phases B and C, so that the recordings name them as the plant does.
   void set_acb_rotation(bool is_acb) { is_acb_ = is_acb; }
-  /// `measurement` must have the opposite terminals, and `records` are those of its tick.
-  void add_tick(const Measurement& measurement, std::span<const TerminalRecord> records);
+  /// `readings` must be the monitor's latest, and `records` are those of its tick.
+  void add_tick(const Measurement& readings, std::span<const TerminalRecord> records);
   /// Records the substation's terminals and breakers of the window's zone.
   void request_recording(const Window& window);
   /// The command that is being executed has sent a trip signal to `breaker`.

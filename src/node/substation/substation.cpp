@@ -238,7 +238,7 @@ void Substation::process_measurement(const Measurement& measurement) {
   station_.dead_stations.on_records(station_.monitor.get_completed(measurement), records, now_);
   station_.far_ends.send_due_records(measurement.tick, station_.urgency_detector, station_.history, station_.endpoint,
                                      now_);
-  station_.recorder.add_tick(station_.monitor.get_completed(measurement), records);
+  station_.recorder.add_tick(measurement, records);
 }
 
 Timestamp Substation::get_next_deadline() const {

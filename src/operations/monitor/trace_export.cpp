@@ -101,7 +101,13 @@ class ChannelWriter {
     }
     // A sample is up to one interval older than the tick.
     for (const SwitchingEntry& entry : event_.switchings) {
-      if (entry.terminal == terminal_ && entry.time <= tick && tick < entry.time + kRecordingInterval) {
+      if (entry.terminal != terminal_ || tick < entry.time || tick >= entry.time + kRecordingInterval) {
+        continue;
+      }
+      // The flag stays closed while a current contradicts the position input.
+      const auto next = signals_.samples.find(to_tick(entry.time) + kRecordingInterval);
+      if (next == signals_.samples.end() ||
+          TerminalRecord{.flags = next->second.flags}.has_flag(TerminalFlag::breaker_closed) == entry.is_closed) {
         state.set_flag(TerminalFlag::breaker_closed, entry.is_closed);
       }
     }

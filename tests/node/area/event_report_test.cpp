@@ -112,6 +112,20 @@ TEST(EventReport, EachOfManyTripsHasItsOpenings) {
   }
 }
 
+TEST(EventReport, OpeningHasTheTimeOfThePositionInputEvenIfCurrentFlows) {
+  const ZoneTerminal breaker = find_faulted_zone("").breakers.front();
+  RecordedFault harness("");
+  const Tick opened_at = harness.inception + 20ms;
+  AreaHarness::Host& host = harness.get_host(breaker.substation);
+  host.alter_measurement = [&](Measurement& measurement) {
+    measurement.terminals[find_terminal_index(host.substation_config, breaker.terminal)].is_breaker_closed &=
+        measurement.tick < opened_at;
+  };
+  harness.run_for(1s);
+  EXPECT_THAT(harness.read_entries<SwitchingEntry>(breaker.substation),
+              testing::ElementsAre(SwitchingEntry{breaker.terminal, opened_at, false}));
+}
+
 TEST(EventReport, ChatterAndFailedDisksAreNamed) {
   RecordedFault harness("");
   harness.run_for(2s);
