@@ -34,11 +34,13 @@ No run had a violation.
 | The same from the primary | 600 | 2,890 | 0 |
 | `noisy_hosts.py`, seeds 1 and 2 | 800 | 19 | 0 |
 | The same with twice the noise, seed 3 | 400 | 70 | 2 |
+| Noise of 1.5, and a kill of the holder's host every 1.5 s, seed 11 | 400 | 180 | 3 |
 | The recorded 40 kills of the holder's host | 1,220 | 1,086 healthy windows | 734 |
 
 The last row remains high, because a master that is down covers nothing.
 
 ## Cost
 
-A query reads one more second on each side of its range. The peer's coverage follows a window by up to 1.5 s, and until then a live query shows one master's `missing_frames` as `unconfirmed`.
+A query reads one more second on each side of its range. On the logs of a storm that 0.7.0 ran on real processes, on a busy host, `wabp decisions` took 0.26 to 0.28 s before and 0.24 to 0.33 s after,
+and its `missing_frames` rows fell from 309 to 25. The peer's coverage follows a window by up to 1.5 s, and until then a live query shows one master's `missing_frames` as `unconfirmed`.
 Hiding the row for that time was rejected: an answer would be `complete` without a real fault's only row.

@@ -6,5 +6,6 @@
 - **Fix:** an evaluation counts only within a second of the area's latest pickup. The zones are evaluated as before.
 - **Measured** in simulation, as the coverage entries of both masters from 20 to 40 s after the event, with one and two cores: 13 without an event, and 13 to 15 with a dead bus, an open end,
   a blown fuse, an open or reversed CT, or a trip input that chatters four times a second.
+- **On real processes:** 12 entries in 30 s and no handover in three runs, as without the dead bus. A fourth run, on an overloaded host, had 46 entries. Its log was not kept; a stall that breaks a run of frames would explain it.
 - **Cost:** a fault that begins in such an area now meets the idle failure timeout, as in any quiet area.
 - **Tests:** `simulation.Area/LastingCondition.*`, and `RecentDisturbance.*` for the handover that must remain.

@@ -2,6 +2,7 @@
 #include "operations/admin/history_routes.hpp"
 #include "operations/history/text_formats.hpp"
 #include "operations/monitoring/logged_area.hpp"
+#include "support/expected_failure.hpp"
 
 namespace wabp {
 namespace {
@@ -264,6 +265,17 @@ TEST_F(HistoryRows, RefusalIsUnconfirmedWhileAnotherAreaMayOwnItsZone) {
     return outcomes;
   };
   EXPECT_THAT(list_outcomes(), testing::ElementsAre("refused", "unconfirmed", "unconfirmed"));
+  const auto query_running_master = [&](bool has_released_zone) {
+    const MasterClients clients = make_clients();
+    HistorySource source = get_history_sources(clients).front();
+    source.query_progress = [=] { return MasterProgress{.time = Tick{60s}, .has_released_zone = has_released_zone}; };
+    MergedHistory history({source}, PageQuery{.first = Tick{3000ms}});
+    return summarize_fault(history.read_fault().value())["outcome"].get<std::string>();
+  };
+  EXPECT_EQ(query_running_master(true), "unconfirmed");
+  // See journal/bugs/one-area-refused-a-moving-zone.md.
+  EXPECT_THAT(query_running_master(false),
+              has_known_bug("a master that has aborted the rollout reads no orders", "unconfirmed", "refused"));
   // The area now has the files of the zone's new owner.
   primary.master.zones.front().ownership_id = standby.master.zones.front().ownership_id = 5;
   EXPECT_THAT(list_outcomes(), testing::ElementsAre("unconfirmed", "unconfirmed", "refused"));
