@@ -288,7 +288,11 @@ struct RefusalNotice {
   AlarmSet log_alarms;
   /// The sender has made no decision on evidence of a later tick than its zone's entry. Zones share the entries.
   std::array<Tick, 32> latest_decision_ticks{};
+  /// The bit set of the zones that the sender is about to refuse; see get_zone_bit().
+  std::uint64_t suspected_zones = 0;
 
+  /// Zones share the bits.
+  static std::uint64_t get_zone_bit(ZoneId zone) { return std::uint64_t{1} << to_underlying(zone) % 64; }
   Tick get_latest_start(ZoneId zone) const { return latest_starts[to_underlying(zone) % latest_starts.size()]; }
   Tick get_latest_decision_tick(ZoneId zone) const {
     return latest_decision_ticks[to_underlying(zone) % latest_decision_ticks.size()];

@@ -116,8 +116,11 @@ void RefusalCoordinator::send_notice(const DecisionEngine& engine, bool is_clock
   RefusalNotice notice = logged_refusals_;
   notice.log_alarms = get_log_alarms(log_.get_status());
   engine.for_each_candidate([&](const Window& window, Timestamp due_at) {
-    if (!is_holder_ || clock_.time < window.start + kMinAnnouncedAge ||
-        due_at > clock_.time + get_notice_retention(config_)) {
+    if (clock_.time < window.start + kMinAnnouncedAge) {
+      return;
+    }
+    notice.suspected_zones |= RefusalNotice::get_zone_bit(window.zone);
+    if (!is_holder_ || due_at > clock_.time + get_notice_retention(config_)) {
       return;
     }
     if (notice.candidates.size() < notice.candidates.capacity()) {
@@ -127,10 +130,10 @@ void RefusalCoordinator::send_notice(const DecisionEngine& engine, bool is_clock
     }
   });
   for (const DeferredRefusal& deferred : deferred_refusals_) {
-    if (deferred.due_at > expires_at) {
-      break;
+    notice.suspected_zones |= RefusalNotice::get_zone_bit(deferred.refusal.window.zone);
+    if (deferred.due_at <= expires_at) {
+      notice.add_window(deferred.refusal.window);
     }
-    notice.add_window(deferred.refusal.window);
   }
   sent_notices_.push_back({notice, expires_at});
   sender_.send_message(get_peer_master(config_.area, config_.id), notice, clock_.time);
@@ -142,6 +145,14 @@ bool RefusalCoordinator::is_announced(const Window& window) const {
   });
 }
 
+bool RefusalCoordinator::defers_refusal(const Refusal& refusal) const {
+  // The peer has the frames that this master lacks, and may yet forward a fault of that zone.
+  const bool is_seen_by_peer = clock_.time < peer_notice_expiry_ &&
+                               (peer_notice_.suspected_zones & RefusalNotice::get_zone_bit(refusal.window.zone)) == 0;
+  return !is_holder_ ||
+         (refusal.reason == RefusalReason::missing_frames && refusal.window.stage == 1 && is_seen_by_peer);
+}
+
 bool RefusalCoordinator::may_refuse(const Window& window) const {
   // The previous holder's commands may execute until their deadline.
   return !is_holder_ ||
@@ -149,7 +160,7 @@ bool RefusalCoordinator::may_refuse(const Window& window) const {
 }
 
 void RefusalCoordinator::submit_refusal(const Refusal& refusal) {
-  if (is_holder_ || !forbids_later_trip(refusal.reason)) {
+  if (!defers_refusal(refusal) || !forbids_later_trip(refusal.reason)) {
     log_refusal(refusal);
     return;
   }

@@ -25,13 +25,13 @@ class RefusalCoordinator final : public ConflictBounds {
   Timestamp get_refusal_bound(const ZoneConfig& zone, Timestamp deadline) const override;
   Timestamp get_leader_term_start() const override { return is_holder_ ? leader_term_start_ : kNever; }
   Timestamp get_decision_bound(ZoneId zone) const override;
+  bool defers_refusal(const Refusal& refusal) const override;
   bool may_refuse(const Window& window) const override;
 
   bool is_notice_due() const { return clock_.monotonic >= next_notice_at_; }
   void send_notice(const DecisionEngine& engine, bool is_clock_good);
 
-  /// Logs `refusal`: at once if this master holds authority or it forbids no trip, and otherwise
-  /// get_zone_deferral_time() after its start.
+  /// Logs `refusal` at once, unless it forbids a trip and defers_refusal() holds.
   void submit_refusal(const Refusal& refusal);
   void log_due_refusals();
   /// Returns the earliest start of the candidates and deferred refusals; Tick::max() if there is none.

@@ -531,7 +531,7 @@ Refusal WindowTracker::take_refusal(Timestamp now) {
   const Candidate candidate = *std::exchange(candidate_, std::nullopt);
   const Window& window = candidate.refusal.window;
   Tick& last_start =
-      horizon_.get_leader_term_start() == kNever ? last_deferred_refusal_start_ : last_final_refusal_start_;
+      horizon_.defers_refusal(candidate.refusal) ? last_deferred_refusal_start_ : last_final_refusal_start_;
   last_start = std::max(last_start, window.start);
   // A second fault may begin at any tick of a long pickup, so consecutive windows cover all of it.
   add_candidate(candidate.refusal, candidate.last_tick, now);

@@ -26,6 +26,8 @@ class ConflictBounds {
   virtual Timestamp get_leader_term_start() const = 0;
   /// Returns an upper bound on the evidence tick of every decision of `zone` that another process has commanded.
   virtual Timestamp get_decision_bound(ZoneId /*zone*/) const { return get_leader_term_start(); }
+  /// Returns whether this master's `refusal` would become final only get_zone_deferral_time() after its start.
+  virtual bool defers_refusal(const Refusal& /*refusal*/) const { return get_leader_term_start() == kNever; }
   /// Returns false while a refusal of `window` must wait, because the peer may not yet allow for it.
   virtual bool may_refuse(const Window& window) const = 0;
 };
@@ -69,7 +71,7 @@ class WindowTracker {
   Tick get_candidate_last_tick() const { return candidate_->last_tick; }
   /// Returns when the candidate's window has closed and every record of it has had time to arrive.
   Timestamp get_refusal_time(bool is_clock_good) const;
-  /// Unless this master holds authority, the refusal becomes final only get_zone_deferral_time() after its start.
+  /// See ConflictBounds::defers_refusal() for when it becomes final.
   Refusal take_refusal(Timestamp now);
 
   /// Returns the start of the oldest clearance by main protection that is not yet reported; Tick::max() if none.

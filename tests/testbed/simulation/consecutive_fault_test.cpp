@@ -147,6 +147,24 @@ TEST_F(ConsecutiveFaults, EndThatFallsSilentDuringTheDelayIsTheReasonOfTheRefusa
   }
 }
 
+TEST(CutOffHolder, RefusalOfALineThatItsPeerSawHealthyCostsNoTrip) {
+  std::string events;
+  for (int index = 0; index < 12; ++index) {
+    const int at_ms = 900 + 1307 * index;
+    events += fmt::format(
+        "{{at_ms = {}, action = 'cut', target = 'holder', peer = 's0000', duration_ms = 500}},"
+        "{{at_ms = {}, action = 'fault', element_name = 'line s0000-s0002 138kV #1', type = 'abc', position = 0.1}},"
+        "{{at_ms = {}, action = 'fault', element_name = 'line s0000-s0001 138kV #1', type = 'ag', position = 0.5}},",
+        at_ms - 35, at_ms, at_ms + 82 + index);
+  }
+  const Scenario scenario = parse_scenario(
+      "seed = 7\nduration_ms = 16000\ngrid.substations = 6\nnetwork.delay_ms = [2, 3]\nevent = [" + events + "]",
+      "cut_holder.toml");
+  const SimulatedRun run{.report = check_run(simulate_scenario(scenario, make_plan(scenario)).record)};
+  EXPECT_THAT(format_violations(run.report), IsEmpty());
+  EXPECT_EQ(run.count_outcomes(FaultOutcome::on_time), 24);
+}
+
 TEST(ShortDeadTime, RecloseAfterAnOwnTripHasItsOwnTripDelay) {
   const std::string text = R"(
 duration_ms = 15000
