@@ -8,6 +8,8 @@
 
 **Fix.** A bus's onset is its window's start. A clearance is no candidate, and needs the current to have ended. A fault that may have been masked keeps its onset.
 
+**Open.** In seed 850505, a stuck end fed under the pickup for 230 ms, and one master reports the clearance of the current that then returned. It seems to have missed the fault's first part. Requiring that it had ever seen the zone free of faults did not help. The expected failure is `KnownViolations.ReturnOfAFaultWhoseBeginningAMasterMissedIsNoClearance`.
+
 **Cost.** `cleared_by_main` is logged when its window closes: at a delay of 256 ms, about 150 ms later than before.
 
 **Tests.** `MainClearance.*`, `BusEpisodeTest.OpenPositionsClearNoFaultWhoseCurrentFlows`, `BackupDutyRegression.EndOfAMaskedOrDecayingFaultIsNoClearanceWithinTheDelay`.

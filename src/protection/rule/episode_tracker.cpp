@@ -143,18 +143,18 @@ bool EpisodeTracker::Episode::may_return_in(const TripDelayTimer::PhaseSamples& 
 
 bool EpisodeTracker::Episode::has_interrupted_pole(ZoneRecords records) const {
   bool has_open_breaker = false;
-  bool may_be_masked = false;
+  bool has_masked_end = false;
   for (std::size_t index = 0; index < records.size(); ++index) {
     const TerminalRecord& record = *records[index];
     if (failed_terminals[index] || !record.has_flag(TerminalFlag::breaker_closed)) {
       has_open_breaker |= closed_terminals[index];
     } else if (record.has_flag(TerminalFlag::undervoltage)) {
-      may_be_masked |= overcurrent_terminals[index] || !is_deenergized(record);
+      has_masked_end |= overcurrent_terminals[index] || !is_deenergized(record);
     } else if ((find_currentless_phases(record.currents) & phases) != 0) {
       return true;
     }
   }
-  return has_open_breaker && !may_be_masked;
+  return has_open_breaker && !has_masked_end;
 }
 
 std::optional<EpisodeReport> EpisodeTracker::Episode::make_report(Tick end, bool is_cleared, bool is_followed) const {

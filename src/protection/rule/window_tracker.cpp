@@ -187,6 +187,10 @@ void WindowTracker::track_reclose(Tick tick, const RecordSummary& summary, bool 
                               (is_healthy || last_interruption_tick_ > last_fault_tick_);
   if ((has_closed || has_trip_ended) && last_fault_tick_ > std::max(fault_free_tick_, last_reclose_tick_)) {
     last_reclose_tick_ = tick;
+    // A dead bus behind a position that stays closed has an undervoltage, so no record proves it free of its fault.
+    if (has_closed && zone_.kind == ZoneKind::bus && interruption_.follows_interruption(tick)) {
+      fault_free_tick_ = std::max(fault_free_tick_, tick - 1ms);
+    }
   }
   closed_count_tick_ = tick;
 }

@@ -3,6 +3,7 @@
 
 #include "platform/adapters/simulated/magnetizing_branch.hpp"
 #include "protection/replay/radial_grid_replay.hpp"
+#include "support/expected_failure.hpp"
 
 namespace wabp {
 namespace {
@@ -97,6 +98,25 @@ TEST(WrongScaleTest, ImpairsItsBusWhoseFaultIsThenRefused) {
                                       "B 220kV", testing::Field(&ZoneEvent::delay_ms, testing::DoubleNear(0, 32)))))
         << scale;
   }
+}
+
+TEST(WrongScaleTest, FaultInTheFirstSecondOfTheMismatchHasItsOwnRefusal) {
+  const RadialGridOutcome outcome = replay_radial_grid(
+      {.loads_pu = {1, 0.5},
+       .fault_position = 1,
+       .inception_ms = 900,
+       .duration_ms = 1300,
+       .distort_samples = [](const std::string& instrument, std::size_t, double, PhaseSamples& samples) {
+         std::ranges::transform(samples, samples.begin(),
+                                [&](double sample) { return instrument == "AB@B" ? -sample : sample; });
+       }});
+  EXPECT_THAT(outcome.trips, IsEmpty());
+  const auto has_refusal_at = [](const testing::Matcher<double>& delay_ms) {
+    return testing::Contains(testing::AllOf("B 220kV", testing::Field(&ZoneEvent::delay_ms, delay_ms)));
+  };
+  EXPECT_THAT(outcome.refusals,
+              has_known_bug("a fault shares the refusal of a recent standing mismatch",
+                            has_refusal_at(testing::DoubleNear(0, 32)), has_refusal_at(testing::Lt(-32))));
 }
 
 /// Adds to phase A the inrush of a transformer behind the feeder of B, from 200 ms to `end_ms`. Both cores of

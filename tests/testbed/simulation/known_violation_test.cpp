@@ -38,6 +38,26 @@ TEST(KnownViolations, ShortWeakFaultDuringTwoOthersHasARowWithATripDelay) {
                         "P4: the fault on transformer s0002 230kV at 10815.000 ms was neither decided nor refused")));
 }
 
+TEST(KnownViolations, WeakFaultOfUnderACycleOnAnOpenEndedLineHasARow) {
+  const CampaignRun run = execute_campaign_run(
+      {.failure_class = FailureClass::backup_duty, .area_sizes = std::array{5, 8}, .one_core_percent = 100}, 850673);
+  EXPECT_THAT(
+      run.failures,
+      has_known_bug("a weak fault can peak between the idle frames of an open end", testing::IsEmpty(),
+                    testing::ElementsAre(
+                        "P4: the fault on line s0000-s0002 138kV #2 at 9746.000 ms was neither decided nor refused")));
+}
+
+TEST(KnownViolations, ReturnOfAFaultWhoseBeginningAMasterMissedIsNoClearance) {
+  const CampaignRun run = execute_campaign_run(
+      {.failure_class = FailureClass::backup_duty, .area_sizes = std::array{5, 8}, .one_core_percent = 100}, 850505);
+  EXPECT_THAT(
+      run.failures,
+      has_known_bug("a master that saw only a fault's return reports its clearance", testing::IsEmpty(),
+                    testing::ElementsAre("P4: the fault on line s0001-s0004 138kV #1 at 2051.000 ms was reported as "
+                                         "cleared by main protection, but outlasted the trip delay")));
+}
+
 TEST(KnownViolations, CutOffStationIsNotTrippedByOverlappingFaultsOfItsTwoBusbars) {
   const std::string text = "grid.case = '" + get_station_example_path("breaker-and-a-half").string() + R"('
 duration_ms = 1300

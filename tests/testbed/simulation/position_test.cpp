@@ -173,6 +173,7 @@ TEST_F(DoubleBusbarPosition, BreakerWithAFailedPositionThatReclosesOntoABusFault
         {format_failure(kind, "CB1")},
         "element_name = 'BEL400A', type = 'abc', resistance_ohm = 12, reclose_after_ms = 200, permanent = true");
     EXPECT_THAT(tripped_breakers, UnorderedElementsAre("BC", "CB1", "CB3"));
+    EXPECT_THAT(later_outcomes, ElementsAre(FaultOutcome::on_time)) << kind;
   }
   EXPECT_THAT(violations, IsEmpty());
 }

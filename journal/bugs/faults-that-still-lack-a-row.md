@@ -1,0 +1,19 @@
+# Faults and stuck breakers that still lack a row or a trip
+
+**Found by** the project's own campaigns and tests.
+
+**Open.** No fix of these was built.
+
+| Symptom | Cause | Test (expected failure) |
+|---|---|---|
+| A fault of 0.7 pu under a through current of 9.5 pu has no row | It is within the CTs' class errors, and reads healthy at every tick | `simulation.KnownViolations.ShortWeakFaultDuringTwoOthersHasARowWithATripDelay` |
+| A weak fault of 11 ms on a line with an open end has no row | That end sends 60 ticks a second, and both ticks in the fault were under the reporting threshold | `simulation.KnownViolations.WeakFaultOfUnderACycleOnAnOpenEndedLineHasARow` |
+| A bus fault in the first second of a standing mismatch shares its refusal | The substation takes both for one fault until the mismatch has lasted 1 s | `replay.WrongScaleTest.FaultInTheFirstSecondOfTheMismatchHasItsOwnRefusal` |
+| Without a position input, a stuck breaker whose current returns after 80 ms gets no stage | Its readings equal those of a reclose. The zone gets a new row and a new timer | `protection.BreakerMonitorTest.CurrentThatReturnsAtAnUnchangedVoltageWithoutAPositionIsSuspected` |
+| A stuck pole that the trip did not name, or that nothing confirms, is refused | An external fault in a single-pole dead time, or one failed core, gives the same readings | `protection.BreakerMonitorTest.StuckPoleFailsAlthoughTheTripDidNotNameItsPhase`, `replay.CoresAndMetering/BreakerFailureTest.StuckBreakerFails/0` |
+
+These are unchanged too, and have no test:
+
+- A stuck pole under twice the load above 0.7 pu [reads as a single-pole clearing](loaded-line-hid-a-stuck-breaker.md), and a [retransmitted trip](failed-trip-sent-after-window.md) starts no timer.
+- Only the substation reports a weak fault [within a loss of frames](fault-that-vanishes-unobserved.md).
+- A fault just after a [withheld pulse](../persistence-interlock.md) shares its row.
