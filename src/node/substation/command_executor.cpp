@@ -269,14 +269,14 @@ bool CommandExecutor::execute_decision(const ProvenDecision& content, CommandEnt
   const Window& window = content.decision.window;
   const std::size_t zone_index = find_zone_index(window.zone).value();
   const LocalZone& zone = zones_[zone_index];
-  const Timestamp last_timely_time =
-      std::min(content.deadline, get_window_close_time(window, *zone.find_settings(content.config_hash), area_.timing));
+  const ZoneSettings& settings = *zone.find_settings(content.config_hash);
+  const Timestamp last_timely_time = std::min(content.deadline, get_window_close_time(window, settings, area_.timing));
   station_.far_ends.on_command(window.zone, last_timely_time);
   if (const std::optional<Verdict> error = find_readiness_error(*zone.config, order_receiver_)) {
     entry.verdict = *error;
     return false;
   }
-  if (!station_.interlock.permits_trip(window, entry.evidence, station_.history, station_.far_ends)) {
+  if (!station_.interlock.permits_trip(window, settings, entry.evidence, station_.history, station_.far_ends)) {
     entry.verdict = Verdict::not_persistent;
     return true;
   }

@@ -34,37 +34,48 @@ class FailureInitiator {
     /// The zone's trip delay has run out, and another of its breakers has opened.
     bool is_main_trip_overdue = false;
   };
+  /// A trip that may start the timer. Each edge of a further input adds one, and leaves the earlier ones running.
+  struct Initiation {
+    /// That of the trip inputs or, if they start no timer, the shadow trip.
+    MainTrip trip;
+    std::optional<ProvenFault> fault;
+    bool has_input = false;
+    /// The records show that `trip` was not for this zone.
+    bool was_healthy_at_trip = false;
+    /// `trip` has started the timer, or never will.
+    bool is_finished = false;
+  };
   /// A breaker of a line, transformer or bus zone.
   struct Member {
     const LocalZone* zone = nullptr;
     /// In ZoneConfig::terminals and SubstationConfig::terminals.
     std::size_t record_index = 0;
     std::size_t terminal_index = 0;
-    /// That of the trip inputs or, if they start no timer, the shadow trip.
-    std::optional<MainTrip> trip;
-    std::optional<ProvenFault> fault;
-    /// The zone's latest shadow trip, until it replaces `trip`.
+    /// Oldest first. Each unfinished one needs an input of its own for its second edge, or is the shadow trip.
+    StaticVector<Initiation, TripInputs::kMaxCount + 2> initiations{};
+    /// The zone's latest shadow trip, until it has started the timer.
     std::optional<ProvenFault> shadow_fault;
-    bool has_input = false;
-    /// The records show that `trip` was not for this zone.
-    bool was_healthy_at_trip = false;
-    /// `trip` has started the timer, or never will.
-    bool is_finished = true;
+
+    bool is_finished() const { return std::ranges::all_of(as_span(initiations), &Initiation::is_finished); }
+    /// Replaces the oldest finished one if `initiations` is full.
+    void add_initiation(const Initiation& initiation);
   };
 
   void update_member(Member& member, Tick tick, Timestamp now);
+  void update_initiation(Member& member, Initiation& initiation, Tick tick, Timestamp now);
   /// Makes Member::shadow_fault the trip of a finished `member`, unless its inputs show that the relays are only slow.
   void apply_shadow_trip(Member& member, Tick tick);
-  /// Examines the latest ticks with all records of the zone. Sets Member::fault or Member::is_finished if they decide.
-  void prove_fault(Member& member, Tick tick);
+  /// Examines the latest ticks with all records of the zone. Sets Initiation::fault or ::is_finished if they decide.
+  void prove_fault(const Member& member, Initiation& initiation, Tick tick);
   /// Returns false unless `evidence_` now has every record of `zone` at `tick`.
   bool collect_evidence(const LocalZone& zone, Tick tick);
   /// Returns nullopt unless `breakers` has the member's, and that reads closed in `evidence`.
   std::optional<ProvenFault> make_fault(const Member& member, const Window& window, const Evidence& evidence,
                                         std::span<const TerminalId> breakers) const;
-  /// Returns whether the member's breaker also bounds a line that is not proven to have been healthy at its trip.
-  bool may_trip_be_for_other_line(const Member& member) const;
-  void start_timer(const Member& member, const ProvenFault& fault, Tick started_at, Tick tick);
+  /// Returns whether the member's breaker also bounds a line that is not proven to have been healthy at `trip`.
+  bool may_trip_be_for_other_line(const Member& member, const MainTrip& trip) const;
+  /// `initiation` must have a fault.
+  void start_timer(const Member& member, const Initiation& initiation, Tick started_at, Tick tick);
 
   StationServices& station_;
   const OrderReceiver& order_receiver_;

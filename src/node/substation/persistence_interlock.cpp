@@ -32,7 +32,7 @@ PersistenceInterlock::PersistenceInterlock(const SubstationConfig& config) {
     if (zone_config.kind == ZoneKind::breaker_failure || zone_config.kind == ZoneKind::dead_station) {
       continue;
     }
-    Zone& zone = zones_.emplace_back(Zone{zone_config.id, zone_config.settings});
+    Zone& zone = zones_.emplace_back(Zone{zone_config.id});
     zone.samples.resize(zone_config.kind == ZoneKind::bus ? kHistoryTickCount : 0);
     for (const ZoneTerminal& zone_terminal : zone_config.terminals) {
       Member& member = zone.members.emplace_back(Member{zone_terminal.terminal});
@@ -132,8 +132,8 @@ int PersistenceInterlock::count_active_ticks(const Zone& zone, std::size_t phase
   return active_count;
 }
 
-bool PersistenceInterlock::has_branch_differential_persisted(const Zone& zone, const Evidence& evidence,
-                                                             const RecordHistory& history,
+bool PersistenceInterlock::has_branch_differential_persisted(const Zone& zone, const ZoneSettings& settings,
+                                                             const Evidence& evidence, const RecordHistory& history,
                                                              const FarEndExchange& far_ends) const {
   using Records = StaticVector<const TerminalRecord*, kMaxZoneTerminals>;
   const auto find_records = [&](Tick tick) {
@@ -154,7 +154,7 @@ bool PersistenceInterlock::has_branch_differential_persisted(const Zone& zone, c
     peaks.add_records(as_span(records));
     if (!records.empty() &&
         has_differential_outlasted_pulse(
-            zone.settings, as_span(evidence_records),
+            settings, as_span(evidence_records),
             {tick - evidence.tick, as_span(records), as_span(find_records(tick - kLatestTickCount * 1ms)), peaks})) {
       return true;
     }
@@ -162,16 +162,16 @@ bool PersistenceInterlock::has_branch_differential_persisted(const Zone& zone, c
   return false;
 }
 
-bool PersistenceInterlock::permits_trip(const Window& window, const Evidence& evidence, const RecordHistory& history,
-                                        const FarEndExchange& far_ends) const {
+bool PersistenceInterlock::permits_trip(const Window& window, const ZoneSettings& settings, const Evidence& evidence,
+                                        const RecordHistory& history, const FarEndExchange& far_ends) const {
   const auto zone = std::ranges::find(zones_, window.zone, &Zone::id);
   // The timer of a breaker failure or a dead station has outlasted any pulse.
   if (zone == zones_.end()) {
     return true;
   }
   if (zone->samples.empty()) {
-    return is_differential_persistent(zone->settings, evidence) ||
-           has_branch_differential_persisted(*zone, evidence, history, far_ends);
+    return is_differential_persistent(settings, evidence) ||
+           has_branch_differential_persisted(*zone, settings, evidence, history, far_ends);
   }
   return std::ranges::any_of(std::array<std::size_t, kPhaseCount>{0, 1, 2}, [&](std::size_t phase) {
     return count_active_ticks(*zone, phase, window.start) >= kPersistenceTickCount;

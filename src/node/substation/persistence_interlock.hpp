@@ -22,9 +22,9 @@ class PersistenceInterlock {
 
   /// Takes each tick's `measurement`, after `monitor` has turned it into `records`.
   void add_tick(const Measurement& measurement, std::span<const TerminalRecord> records, const StationMonitor& monitor);
-  /// Returns whether the breakers may trip for `window`, whose decision rests on `evidence`.
-  bool permits_trip(const Window& window, const Evidence& evidence, const RecordHistory& history,
-                    const FarEndExchange& far_ends) const;
+  /// Returns whether the breakers may trip for `window`, whose decision rests on `settings` and `evidence`.
+  bool permits_trip(const Window& window, const ZoneSettings& settings, const Evidence& evidence,
+                    const RecordHistory& history, const FarEndExchange& far_ends) const;
   Tick get_last_tick() const { return last_tick_; }
 
  private:
@@ -53,7 +53,6 @@ class PersistenceInterlock {
   };
   struct Zone {
     ZoneId id{};
-    ZoneSettings settings;
     std::vector<Member> members{};
     /// By tick. Empty for a branch.
     std::vector<BusZoneSample> samples{};
@@ -65,8 +64,8 @@ class PersistenceInterlock {
   static BusZoneSample measure_bus(const Zone& zone, const Measurement& measurement,
                                    std::span<const TerminalRecord> records, const StationMonitor& monitor);
   int count_active_ticks(const Zone& zone, std::size_t phase, Tick window_start) const;
-  bool has_branch_differential_persisted(const Zone& zone, const Evidence& evidence, const RecordHistory& history,
-                                         const FarEndExchange& far_ends) const;
+  bool has_branch_differential_persisted(const Zone& zone, const ZoneSettings& settings, const Evidence& evidence,
+                                         const RecordHistory& history, const FarEndExchange& far_ends) const;
 
   /// Without the breaker-failure zones.
   std::vector<Zone> zones_;

@@ -17,6 +17,13 @@ struct MainTrip {
   bool operator==(const MainTrip&) const = default;
 };
 
+enum class TripState : std::uint8_t {
+  ended,
+  /// It needs an input that has become invalid while asserted.
+  suspended,
+  asserted
+};
+
 /// Detects the trips of main protection, and the trip inputs that have failed. A stuck breaker and one that was never
 /// tripped give the same measurements, so only a second input can verify an input. See journal/trip-inputs.md.
 class TripInputMonitor {
@@ -27,8 +34,12 @@ class TripInputMonitor {
   /// `measurement` must have the readings of the opposite terminals.
   void add_measurement(const Measurement& measurement);
 
-  /// Returns the two latest edges of the inputs of the terminal's breaker that are still asserted, and are not stuck.
+  /// Returns the two latest edges of the inputs of the terminal's breaker that have not fallen, and are not stuck.
+  /// An input that is invalid, as after a lost GOOSE repetition, has not fallen.
   std::optional<MainTrip> find_trip(std::size_t terminal_index) const { return terminals_[terminal_index].trip; }
+  /// Returns the state of the trip that needs an input which rose at `trip.second_edge`, and another which rose from
+  /// `trip.first_edge` to then.
+  TripState get_trip_state(std::size_t terminal_index, const MainTrip& trip) const;
   bool has_trip() const { return has_trip_; }
   /// Returns whether the terminal's breaker has enough valid inputs for a trip.
   bool has_valid_inputs(std::size_t terminal_index) const {
@@ -46,9 +57,11 @@ class TripInputMonitor {
   struct Terminal {
     TripInputs inputs;
     std::optional<MainTrip> trip;
-    /// The inputs that have been asserted since a rising edge.
+    /// The inputs whose latest valid value is true.
+    std::uint8_t held_inputs = 0;
+    /// Those of them that had a rising edge, and are not stuck.
     std::uint8_t risen_inputs = 0;
-    /// For each asserted input, the first tick of that assertion.
+    /// For each of `held_inputs`, the first tick of that assertion.
     std::array<Tick, TripInputs::kMaxCount> asserted_since{};
     Tick last_asserted_tick;
     bool has_failed = false;

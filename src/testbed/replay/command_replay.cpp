@@ -76,7 +76,8 @@ void CommandReplay::process_commands(Tick tick, const DecisionEngine& engine) {
       }
       const auto permits_trip = [&](const Evidence& evidence) {
         return tick >= evidence.tick + round_trip_ &&
-               station.interlock.permits_trip(command.window, evidence, station.history, station.far_ends);
+               station.interlock.permits_trip(command.window, command.zone->settings, evidence, station.history,
+                                              station.far_ends);
       };
       if (permits_trip(command.evidence) || (command.follow_up && permits_trip(*command.follow_up))) {
         command.signal_ticks.emplace(substation, tick);
