@@ -83,7 +83,8 @@ Equipment open_equipment(const SubstationDaemonConfig& config) {
         [socket](ByteSpan frame) { return socket->send_frame(frame); },
         [] {
           return ClockReading{read_system_time(), read_monotonic_time()};
-        });
+        },
+        [socket] { return socket->has_carrier(); });
     equipment.breaker_driver = driver;
     equipment.goose_publisher = driver;
   }

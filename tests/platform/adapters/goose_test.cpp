@@ -15,7 +15,7 @@ constexpr Timestamp kStart{1'700'000'000s};
 
 class GooseTripTest : public testing::Test {
  protected:
-  GooseTripDriver make_driver() {
+  GooseTripDriver make_driver(GooseTripDriver::LinkProbe probe_link = {}) {
     return {make_test_station(),
             config,
             {2},
@@ -26,7 +26,8 @@ class GooseTripTest : public testing::Test {
             },
             [this] {
               return ClockReading{now + clock_offset, now - kStart};
-            }};
+            },
+            std::move(probe_link)};
   }
 
   void advance_to(GooseTripDriver& driver, Duration time) {
@@ -68,6 +69,22 @@ TEST_F(GooseTripTest, OutputHasFailedWhileItsFramesCannotBeSent) {
   is_link_up = false;
   driver.trip_breaker(TerminalId{8}, now);
   EXPECT_TRUE(driver.has_failed_output());
+}
+
+TEST_F(GooseTripTest, LinkFailureAndRepairShowBetweenRepetitions) {
+  config.max_interval = 60s;
+  GooseTripDriver driver = make_driver([this] { return is_link_up; });
+  advance_to(driver, 70s);
+  frames.clear();
+  advance_to(driver, 71s);
+  EXPECT_TRUE(frames.empty());
+  is_link_up = false;
+  advance_to(driver, 71s + 201ms);
+  EXPECT_TRUE(driver.has_failed_output());
+  is_link_up = true;
+  advance_to(driver, 71s + 402ms);
+  EXPECT_FALSE(driver.has_failed_output());
+  EXPECT_EQ(frames.size(), 2);
 }
 
 TEST_F(GooseTripTest, TripIsARetransmittedPulseThatTsharkDecodes) {

@@ -222,9 +222,10 @@ void GoosePositionSource::add_trip_input(const Subscription& subscription, bool 
 }
 
 bool GoosePositionSource::has_failed_input(Timestamp now) const {
-  return std::ranges::any_of(subscriptions_, [&](const Subscription& subscription) {
-    return subscription.is_expired(now) || (!subscription.is_open.has_value() && now > subscription.travel_deadline);
-  });
+  return source_->has_failed_input(now) || std::ranges::any_of(subscriptions_, [&](const Subscription& subscription) {
+           return subscription.is_expired(now) ||
+                  (!subscription.is_open.has_value() && now > subscription.travel_deadline);
+         });
 }
 
 }  // namespace wabp

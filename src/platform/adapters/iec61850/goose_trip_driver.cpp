@@ -14,6 +14,7 @@ constexpr std::size_t kMaxReferenceLength = 129;
 constexpr std::size_t kMaxEntryCount = 256;
 /// Keeps a subscriber from timing out on the scheduling delay of a fast retransmission.
 constexpr Duration kMinTimeAllowedToLive = 50ms;
+constexpr Duration kLinkProbeInterval = 200ms;
 
 template <class Number>
 void check_range(std::string_view key, Number value, std::type_identity_t<Number> minimum,
@@ -80,10 +81,11 @@ std::vector<std::optional<TerminalId>> list_breakers(const SubstationConfig& sub
 }  // namespace
 
 GooseTripDriver::GooseTripDriver(const SubstationConfig& substation, GooseTripConfig config, const MacAddress& source,
-                                 FrameSender send_frame, ClockReader read_clock)
+                                 FrameSender send_frame, ClockReader read_clock, LinkProbe probe_link)
     : config_(std::move(config)),
       send_frame_(std::move(send_frame)),
       read_clock_(std::move(read_clock)),
+      probe_link_(std::move(probe_link)),
       breakers_(list_breakers(substation, config_.terminals)),
       trips_{.header = make_header(config_, source),
              .gocb_ref = config_.gocb_ref,
@@ -195,11 +197,18 @@ void GooseTripDriver::process_events(Timestamp /*now*/) {
       publish_state(*stream, clock);
     }
   }
+  if (next_link_probe_at_ <= clock.monotonic) {
+    next_link_probe_at_ = clock.monotonic + kLinkProbeInterval;
+    // An early repetition updates `has_failed_output_`, and ends the subscribers' timeout after a repair.
+    if (probe_link_() == has_failed_output_) {
+      publish_state(trips_, clock);
+    }
+  }
 }
 
 Timestamp GooseTripDriver::get_next_deadline() const {
   const Duration deadline = std::min({trips_.next_send_at, trips_.get_first_pulse_end(), tests_.next_send_at,
-                                      tests_.get_first_pulse_end(), lockouts_.next_send_at});
+                                      tests_.get_first_pulse_end(), lockouts_.next_send_at, next_link_probe_at_});
   const ClockReading clock = read_clock_();
   // The event loop compares the result with a time that it has read before this call.
   return has_lockout_changed_ ? Timestamp{} : clock.time + (deadline - clock.monotonic);

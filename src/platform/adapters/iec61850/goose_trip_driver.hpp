@@ -17,10 +17,13 @@ class GooseTripDriver final : public BreakerDriver, public Pollable {
   /// Returns whether the frame was sent.
   using FrameSender = std::function<bool(ByteSpan frame)>;
   using ClockReader = std::function<ClockReading()>;
+  /// Returns whether the interface has a carrier.
+  using LinkProbe = std::function<bool()>;
 
-  /// Throws InputError if `config` is invalid or does not fit the substation.
+  /// Throws InputError if `config` is invalid or does not fit the substation. Without `probe_link`, only the
+  /// repetitions show the state of the link.
   GooseTripDriver(const SubstationConfig& substation, GooseTripConfig config, const MacAddress& source,
-                  FrameSender send_frame, ClockReader read_clock);
+                  FrameSender send_frame, ClockReader read_clock, LinkProbe probe_link = {});
 
   void trip_breaker(TerminalId breaker, Timestamp now) override;
   void test_breaker(TerminalId breaker, Timestamp now) override;
@@ -73,6 +76,9 @@ class GooseTripDriver final : public BreakerDriver, public Pollable {
   GooseTripConfig config_;
   FrameSender send_frame_;
   ClockReader read_clock_;
+  LinkProbe probe_link_;
+  /// On the monotonic clock.
+  Duration next_link_probe_at_ = probe_link_ ? Duration{} : kNoDeadline;
   /// For each boolean; nullopt for a spare one.
   std::vector<std::optional<TerminalId>> breakers_;
   Stream trips_;

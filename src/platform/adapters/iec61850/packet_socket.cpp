@@ -85,6 +85,10 @@ bool PacketSocket::send_frame(ByteSpan frame) const {
     return false;
   }
   // Without a carrier, the kernel drops the frame and reports no error.
+  return has_carrier();
+}
+
+bool PacketSocket::has_carrier() const {
   const std::optional<ifreq> query = query_interface(get_descriptor(), interface_, SIOCGIFFLAGS);
   return query && (query->ifr_flags & IFF_RUNNING) != 0;
 }

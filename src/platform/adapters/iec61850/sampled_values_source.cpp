@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "common/core/alarm.hpp"
 #include "common/core/errors.hpp"
 #include "platform/adapters/iec61850/ethernet_frame.hpp"
 
@@ -19,6 +20,12 @@ constexpr std::chrono::milliseconds kMaxBacklog = 1s;
 constexpr Duration kMaxSampleLead = 1ms;
 /// The largest difference between the processing and network delays of two units, which can hide as much clock error.
 constexpr Duration kMaxDelaySpread = 2ms;
+/// The alarm of a longer gap reaches the masters during the gap, and ends with it.
+constexpr Duration kMaxShortGap = 500ms;
+
+Duration compute_max_sample_interval(const SampledValuesConfig& config) {
+  return from_milliseconds((kMaxLostSampleCount + 1.5) * 1e3 / config.sample_rate);
+}
 
 TickEstimator make_estimator(double frequency_hz, const SampledValuesConfig& config) {
   if (config.sample_rate < 1000 || config.max_delay < 1ms || config.max_delay > kMaxDelayLimit) {
@@ -27,8 +34,7 @@ TickEstimator make_estimator(double frequency_hz, const SampledValuesConfig& con
                     config.sample_rate, to_milliseconds(config.max_delay), kMaxDelayLimit.count()));
   }
   const double history_sample_count = kHistoryCycleCount * config.sample_rate / frequency_hz + kMaxLostSampleCount + 2;
-  return {{frequency_hz, from_milliseconds((kMaxLostSampleCount + 1.5) * 1e3 / config.sample_rate),
-           static_cast<std::size_t>(history_sample_count)},
+  return {{frequency_hz, compute_max_sample_interval(config), static_cast<std::size_t>(history_sample_count)},
           config.max_delay + kBacklogMargin};
 }
 
@@ -91,7 +97,8 @@ SampledValuesSource::SampledValuesSource(const SubstationConfig& substation, Sam
       supervisors_(channels_.size(), StreamSupervisor(config_.max_delay)),
       clock_monitors_(channels_.size(), StreamClockMonitor(config_.sample_rate)),
       assembler_(substation, list_waveforms(channels_), unmetered_feeders, config_.phase_rotation,
-                 make_estimator(substation.frequency_hz, config_)) {
+                 make_estimator(substation.frequency_hz, config_)),
+      max_sample_interval_(compute_max_sample_interval(config_)) {
   if (std::ranges::all_of(channels_, [&](const StreamChannel& channel) { return channel.unit == channels_[0].unit; })) {
     return;
   }
@@ -120,11 +127,27 @@ void SampledValuesSource::on_frame(ByteSpan frame, Timestamp received_at) {
       const std::optional<PhaseSamples> samples = extract_samples(asdu, channels_[index]);
       if (samples && supervisors_[index].accept_sample(decoded->header.source, asdu.smp_cnt, *time, *samples) &&
           clock_monitors_[index].verify_sample(*time, received_at)) {
-        assembler_.add_sample(index, *time, *samples);
-        channels_[index].is_live |= received_at <= *time + config_.max_delay;
+        add_sample(index, *time, *samples, received_at);
       }
     }
   }
+}
+
+void SampledValuesSource::add_sample(std::size_t channel_index, Timestamp time, const PhaseSamples& samples,
+                                     Timestamp received_at) {
+  StreamChannel& channel = channels_[channel_index];
+  const Duration interval = time - assembler_.get_estimator(channel_index).get_last_sample_time();
+  const bool ends_timeout = !channel.is_live && received_at <= time + config_.max_delay;
+  if ((interval > max_sample_interval_ && interval < kMaxShortGap) ||
+      (ends_timeout && std::chrono::abs(time - channel.timed_out_tick) < kMaxShortGap)) {
+    last_short_gap_end_ = received_at;
+  }
+  assembler_.add_sample(channel_index, time, samples);
+  channel.is_live |= ends_timeout;
+}
+
+bool SampledValuesSource::has_failed_input(Timestamp now) const {
+  return std::chrono::abs(now - last_short_gap_end_) < kAlarmHoldTime;
 }
 
 /// The counter of a synchronized merging unit is 0 at the start of each second.
@@ -188,7 +211,10 @@ const Measurement* SampledValuesSource::read_measurement(Timestamp now) {
     return nullptr;
   }
   for (std::size_t index = 0; index < channels_.size(); ++index) {
-    channels_[index].is_live &= has_reached(index, next_tick_);
+    if (StreamChannel& channel = channels_[index]; channel.is_live && !has_reached(index, next_tick_)) {
+      channel.is_live = false;
+      channel.timed_out_tick = next_tick_;
+    }
   }
   Measurement& measurement = assembler_.assemble_measurement(std::exchange(next_tick_, next_tick_ + 1ms));
   add_unit_clocks(measurement);

@@ -18,6 +18,8 @@ struct StreamChannel {
   /// True from a sample that arrives within `max_delay` until a tick times out without the channel.
   bool is_live = false;
   UnitIndex unit = kNoUnit;
+  /// The tick that last ended `is_live`.
+  Tick timed_out_tick{};
 };
 
 /// Makes a substation's measurements from the streams of its merging units. Does no I/O.
@@ -34,6 +36,8 @@ class SampledValuesSource final : public MeasurementSource, public FrameHandler 
   /// A tick is available once every live stream has reached it, or `max_delay` after it.
   const Measurement* read_measurement(Timestamp now) override;
   Timestamp get_wakeup_time(Tick /*required_tick*/) const override { return kNever; }
+  /// True for kAlarmHoldTime after a stream has had a gap that may be too short for a heartbeat to report.
+  bool has_failed_input(Timestamp now) const override;
 
  private:
   /// The units that sample a terminal's first and second core, and the voltage of its bus section.
@@ -43,6 +47,7 @@ class SampledValuesSource final : public MeasurementSource, public FrameHandler 
   };
 
   std::optional<Timestamp> compute_sample_time(const SampledValuesAsdu& asdu, Timestamp received_at) const;
+  void add_sample(std::size_t channel_index, Timestamp time, const PhaseSamples& samples, Timestamp received_at);
   bool has_reached(std::size_t channel_index, Tick tick) const;
   bool is_tick_complete(Tick tick) const;
   /// Sets Measurement::max_skew, and the unit of each terminal.
@@ -59,6 +64,9 @@ class SampledValuesSource final : public MeasurementSource, public FrameHandler 
   /// Every frame received before this has been handled.
   Timestamp drained_until_;
   Tick next_tick_;
+  /// The estimators interpolate up to this interval between samples.
+  Duration max_sample_interval_;
+  Timestamp last_short_gap_end_;
 };
 
 }  // namespace wabp

@@ -23,20 +23,38 @@ bool StreamClockMonitor::verify_sample(Timestamp time, Timestamp received_at) {
     *this = StreamClockMonitor(sample_rate_);
   }
   const Duration delay = received_at - time;
-  const bool is_skip = newest_time_ != Timestamp{} && time - newest_time_ > Duration{1500ms} / sample_rate_;
+  const bool is_skip = newest_time_ != Timestamp{} && has_missing_sample_between(newest_time_, time);
   if (is_skip) {
-    observed_until_ = time + kObservationTime;
-    delay_before_skip_ = std::ranges::min(least_delays_);
+    skip_ = {newest_time_, time, suspicion_};
+    suspicion_.observed_until = time + kObservationTime;
+    suspicion_.delay_before_skip = std::ranges::min(least_delays_);
+  } else {
+    fill_skip(time);
   }
-  if (time < observed_until_ && delay < delay_before_skip_ - kMaxUnnoticedStep) {
-    distrusted_until_ = time + kObservationTime;
+  if (time < suspicion_.observed_until && delay < suspicion_.delay_before_skip - kMaxUnnoticedStep) {
+    suspicion_.distrusted_until = time + kObservationTime;
   }
   base_delay_ = std::min(delay, base_delay_ + std::max(time - newest_time_, Duration{}) / kMaxDriftDivisor);
   may_be_behind_ = (may_be_behind_ || is_skip || time <= newest_time_) && delay > kMaxPromptDelay;
   if (time > newest_time_) {
     add_delay(time, delay);
   }
-  return !may_be_behind_ && base_delay_ <= kMaxPromptDelay && time >= distrusted_until_;
+  return !may_be_behind_ && base_delay_ <= kMaxPromptDelay && time >= suspicion_.distrusted_until;
+}
+
+bool StreamClockMonitor::has_missing_sample_between(Timestamp first, Timestamp second) const {
+  return second - first > Duration{1500ms} / sample_rate_;
+}
+
+void StreamClockMonitor::fill_skip(Timestamp time) {
+  if (!skip_ || time <= skip_->after || time >= skip_->before || has_missing_sample_between(skip_->after, time)) {
+    return;
+  }
+  skip_->after = time;
+  if (!has_missing_sample_between(time, skip_->before)) {
+    suspicion_ = skip_->previous_suspicion;
+    skip_.reset();
+  }
 }
 
 void StreamClockMonitor::add_delay(Timestamp time, Duration delay) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <optional>
 
 #include "common/core/time.hpp"
 
@@ -18,6 +19,22 @@ class StreamClockMonitor {
   Duration get_base_delay() const { return base_delay_; }
 
  private:
+  struct StepSuspicion {
+    /// Until this time, a delay under `delay_before_skip` shows that the latest skip was a forward step.
+    Timestamp observed_until;
+    Duration delay_before_skip{};
+    Timestamp distrusted_until;
+  };
+  /// The samples between two times have not arrived.
+  struct Skip {
+    Timestamp after;
+    Timestamp before;
+    StepSuspicion previous_suspicion;
+  };
+
+  bool has_missing_sample_between(Timestamp first, Timestamp second) const;
+  /// Withdraws the suspicion of `skip_` once all its samples have arrived, as on the slower of two networks.
+  void fill_skip(Timestamp time);
   void add_delay(Timestamp time, Duration delay);
 
   /// Samples a second.
@@ -27,10 +44,9 @@ class StreamClockMonitor {
   Timestamp period_end_;
   /// Of the period that ends at `period_end_`, and of the previous period with samples.
   std::array<Duration, 2> least_delays_{Duration::max(), Duration::max()};
-  /// Until this time, a delay under `delay_before_skip_` shows that the latest skip was a forward step.
-  Timestamp observed_until_;
-  Duration delay_before_skip_{};
-  Timestamp distrusted_until_;
+  StepSuspicion suspicion_;
+  /// The latest one.
+  std::optional<Skip> skip_;
   /// No sample has arrived promptly since the start, or since the latest skip or repetition.
   bool may_be_behind_ = true;
 };
