@@ -304,6 +304,9 @@ void Substation::restore_snapshot(const SubstationSnapshot& snapshot) {
   const auto measurements = skip_initial_fault(snapshot.measurements, station_.config);
   if (!measurements.empty()) {
     last_recorded_tick_ = measurements.front().tick - 1ms;
+    if (!snapshot.records.empty()) {
+      station_.monitor.restore_failed_cts(measurements.front().tick, snapshot.records.back().records);
+    }
   }
   for (const PackedMeasurement& packed : measurements) {
     // These records may differ from those that the predecessor sent, so they are not kept as evidence.

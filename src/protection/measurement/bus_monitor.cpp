@@ -84,6 +84,14 @@ void BusMonitor::discard_trips() {
   }
 }
 
+void BusMonitor::restore_failed_ct(Tick first_tick, std::span<const TerminalRecord> records) {
+  if (std::ranges::any_of(terminals_, [&](const Terminal& terminal) {
+        return records[terminal.index].has_flag(TerminalFlag::instrument_failed);
+      })) {
+    two_cores_.assume_failed_ct(first_tick);
+  }
+}
+
 void BusMonitor::prefetch_state() const {
   if (has_two_cores_) {
     two_cores_.prefetch_state();

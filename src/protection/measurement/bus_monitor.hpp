@@ -30,6 +30,8 @@ class BusMonitor {
   bool on_trip(std::size_t terminal_index, const Window& window, Timestamp time, TripPhases phases,
                const std::optional<ExternalTrip>& external);
   void discard_trips();
+  /// See StationMonitor::restore_failed_cts().
+  void restore_failed_ct(Tick first_tick, std::span<const TerminalRecord> records);
   void prefetch_state() const;
   /// Returns nothing for a terminal of another bus section.
   std::optional<std::size_t> find_failed_core(std::size_t terminal_index) const;

@@ -192,6 +192,15 @@ bool StationMonitor::on_trip(TerminalId breaker, const Window& window, Timestamp
 
 void StationMonitor::discard_trips() { std::ranges::for_each(buses_, &BusMonitor::discard_trips); }
 
+void StationMonitor::restore_failed_cts(Tick first_tick, std::span<const TerminalRecord> records) {
+  if (records.size() != records_.size()) {
+    return;
+  }
+  for (BusMonitor& bus : buses_) {
+    bus.restore_failed_ct(first_tick, records);
+  }
+}
+
 std::optional<std::size_t> StationMonitor::find_failed_core(std::size_t terminal_index) const {
   for (const BusMonitor& bus : buses_) {
     if (const std::optional<std::size_t> core = bus.find_failed_core(terminal_index)) {

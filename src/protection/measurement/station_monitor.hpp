@@ -50,6 +50,9 @@ class StationMonitor {
                bool is_partial = false, const std::optional<ExternalTrip>& external = std::nullopt);
   /// Stops every breaker-failure timer.
   void discard_trips();
+  /// Call it before the predecessor's measurements from `first_tick`, in which a standing mismatch looks like a fault.
+  /// `records` are the predecessor's latest. A bus section that is balanced is unaffected.
+  void restore_failed_cts(Tick first_tick, std::span<const TerminalRecord> records);
 
   /// Returns the index of the core of SubstationConfig::terminals[`terminal_index`] that has failed, if one has.
   std::optional<std::size_t> find_failed_core(std::size_t terminal_index) const;

@@ -28,6 +28,12 @@ class TwoCoreSupervisor {
   /// In a double busbar, those that are on another busbar than the VT's. They carry load while that one is isolated.
   void set_foreign_terminals(TerminalSet terminals) { foreign_terminals_ = terminals; }
 
+  /// Takes a mismatch that is present at `first_tick`, the next one, for that of a failed CT.
+  void assume_failed_ct(Tick first_tick) {
+    verdict_ = {BusState::ct_failed, first_tick};
+    last_unbalanced_tick_ = first_tick;
+  }
+
   void prefetch_state() const;
   BusVerdict get_verdict() const { return verdict_; }
   /// Returns the measurement with the reading of the preferred core. It has a second core while the two disagree.
