@@ -47,6 +47,7 @@ Start with [the main job and its target](main-job-and-target.md), [handover](han
 - [persistence-interlock](persistence-interlock.md): Substations hold a command until the fault has outlasted a pulse of 7 ms. The next entry replaced its local count.
 - [far-end-confirmation](far-end-confirmation.md): No test at one end can exclude a pulse, so the ends of a line exchange their records directly.
 - [ct-accuracy-classes](ct-accuracy-classes.md): The planner refuses a CT of a measuring class, and lists those of unknown class.
+- [fault-episodes](fault-episodes.md): Each fault of a delayed zone has its own window, timer and row, without a new record field.
 
 ## CTs with one core
 
@@ -72,6 +73,7 @@ Start with [the main job and its target](main-job-and-target.md), [handover](han
 - [trip-inputs](trip-inputs.md): No measurement can verify one trip input, so the breaker-failure timer needs two, and the zone's differential.
 - [lockout](lockout.md): The lockout is a latch that ends once the breaker has been closed for 3 s, and needs no storage.
 - [dead-station-stage](dead-station-stage.md): The far ends exchange samples, each runs the rule, and a step of a current restarts the delay. All of them opened within 350 ms in 97.7% of the faults.
+- [unknown-positions](unknown-positions.md): Selectors without a position, faults between a breaker and its CT, and isolated bays in the dead-station stage.
 
 ## Clocks
 
@@ -81,6 +83,7 @@ Start with [the main job and its target](main-job-and-target.md), [handover](han
 - [backward-clock-steps](backward-clock-steps.md): Nodes discard timers, records and bounds from the future, and no fault is missed from 1.1 s after a correction.
 - [staggered-steps-tripped-healthy-lines](staggered-steps-tripped-healthy-lines.md): Each node discards at its own step what it held before: no run with a healthy trip, against 27 of 200.
 - [boot-clock-measures-an-outage](boot-clock-measures-an-outage.md): The boot id and boot clock reveal an outage that wrong wall clocks hide, unless a time source wrongly claims synchronization.
+- [proven-offsets](proven-offsets.md): Causality proves that a line's ends are under a cycle apart, and their voltages continue that proof over any path.
 
 ## Refusals and the history
 
@@ -91,6 +94,7 @@ Start with [the main job and its target](main-job-and-target.md), [handover](han
 - [reporter-of-last-resort](reporter-of-last-resort.md): A check of Kirchhoff's laws without the rule's bounds reports five kinds of fault that had no row.
 - [proof-of-a-late-trip](proof-of-a-late-trip.md): A trip reads `late` only if one unbroken log of the target lacks it, and otherwise `unconfirmed`.
 - [answers-of-an-isolated-master](answers-of-an-isolated-master.md): An isolated master raises `orders_unknown`, and shows its deferred refusals as `unconfirmed`.
+- [peer-coverage](peer-coverage.md): A peer's coverage supersedes a master's refusal for lack of frames.
 
 ## Logs, orders and changes
 
@@ -103,6 +107,8 @@ Start with [the main job and its target](main-job-and-target.md), [handover](han
 - [permanent-ids](permanent-ids.md): A registry keeps ids across revisions of a plan. Before, one added line changed 185 of 192 zone ids.
 - [local-file-changes](local-file-changes.md): A new line or substation rewrites at most nine substations' files in the trials, instead of 13.
 - [committed-zone-moves](committed-zone-moves.md): A zone changes its area by signed release and adopt orders, which replaced every inference from files.
+- [blocks-follow-plant](blocks-follow-plant.md): Orders bind the successors of their targets, and zones have generations.
+- [rollouts-from-copied-directories](rollouts-from-copied-directories.md): A rollout reverses only what an operator reversed, and only the directory that began it may finish it.
 
 ## Network and load
 
@@ -127,6 +133,7 @@ Start with [the main job and its target](main-job-and-target.md), [handover](han
 - [grid-import](grid-import.md): The readers evaluate a subset of MATLAB, fold names by Unicode, and refuse what is ambiguous.
 - [psse-raw-import](psse-raw-import.md): RAW 33 and 35 are read as bus-branch cases, and agree with MATPOWER's copies within 1e-6.
 - [scd-import](scd-import.md): The engineer gives names and polarities, and the SCD file every stream, index and scale. An ambiguous source is refused.
+- [device-identity](device-identity.md): A revision follows devices, CT directions and overrides, and an oracle checks that independently.
 
 ## Equipment and the control room
 

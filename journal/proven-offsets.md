@@ -30,5 +30,6 @@ every multiple but 0, it shrinks to the angles' difference, about 0.3 ms. That s
 
 The probes replace those that supervised the direct path, at the same rate, and are about 25 bytes longer. A far end that is down gets 20 probes a second, and as many relayed ones.
 40 runs of `backup_duty` from seed 850190 had 252 faults on time before and after.
+30 runs of `mixed` from seed 9900000, with the other fixes of that day too, had 1,780 of 2,630 on time against 1,781 of 2,628.
 
 After a restart or a step, a line stays refused while no route between its ends is under 13 ms (up to 15 ms with voltages). That takes a cut and a restart together.
