@@ -23,7 +23,7 @@
 | Five grids with a fresh seed: lines; buses; transformers | | 0 of 287; 0 of 288; 2 of 240 |
 | The loaded bus | 10 of 34 | 0 |
 | 500 pulses before, during and at the onset of external faults: healthy trips | | 0 |
-| 1,350 transient cases (seed 98001): tripped; withheld; healthy trips; median to the signal | 993; 2; 0; 13.7 ms | The same, with the first version of the tap's fix |
+| 1,350 transient cases (seed 98001): tripped; withheld; healthy trips; median to the signal | 993; 2; 0; 13.7 ms | The same |
 
 **Still open.**
 
