@@ -13,3 +13,5 @@
 **Cost.** `cleared_by_main` is logged when its window closes: at a delay of 256 ms, about 150 ms later than before.
 
 **Tests.** `MainClearance.*`, `BusEpisodeTest.OpenPositionsClearNoFaultWhoseCurrentFlows`, `BackupDutyRegression.EndOfAMaskedOrDecayingFaultIsNoClearanceWithinTheDelay`.
+
+`wabp campaign --class backup_duty --substations 5 8 --runs 1 --seed 870054` also reads `cleared_by_main` for a fault that outlasted its delay, as with release 0.7.0. Whether the cause is the same was not traced.
