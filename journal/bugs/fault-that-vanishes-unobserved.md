@@ -15,6 +15,6 @@ an overcurrent cost 1 of 100 faults on narrow paths. A gap now counts only if th
 **Cost.** A healthy line that looks towards a fault is refused if its far end is unobserved for 20 ms, instead of for the whole window.
 
 **Limit.** The master keeps no candidate for a fault of under twice the load that begins and ends within a loss of frames. Only the substation whose frames
-were not confirmed can then refuse it. No test covers a fault within a loss of frames.
+were not confirmed can then refuse it. Expected failure: `area.MissingRow.MastersRefuseAWeakFaultWithinALossOfFrames`.
 
 **Test.** `VanishedFault`.

@@ -8,6 +8,6 @@
 
 Feeding the coverage entries to the tracker would avoid the disk, but it would be a second copy of the rules for misdated and overwritten coverage. The query runs on a thread of its own, and a stall delays no other event.
 
-**Cost.** Such an event waits for 0.5 to 3.5 s instead of 0.3 s. A master runs at most one query at a time. `wabp_refusals_total` still counts a master's superseded refusals.
+**Cost.** Such an event waits for 0.5 to 3.5 s instead of 0.3 s. A master runs at most one query at a time. `wabp_refusals_total` still counts a master's superseded refusals (expected failure: `area.RefusalMetric.OmitsARefusalThatTheHistoryOmits`).
 
 **Tests.** `EventLog.SubstationsRefusalIsAnEventUnlessTheMastersCoverIt`, `OwnRefusalIsReportedIfTheLogLacksIt`, `StalledQueryDelaysARefusalOnlyUntilItsTimeout`, `OutstationServer.SubstationsRefusalIsPulsedAndCounted` and `MasterWithoutFrames.GivesNoEventForASupersededRefusal`. `EventLog.RefusalsOfOneFaultShareALine` asserted the omission, and has lost that entry.
