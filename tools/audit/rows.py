@@ -81,6 +81,8 @@ def find_row_errors(history: History, answer: Request, row: Row, executions: dic
     if (row["outcome"] == "late" and row["reason"] not in INCOMPLETE_REASONS
             and (names := executions.get(window, set()).intersection(row["missing_substations"]))):
         yield f"names {sorted(names)} as missing, which executed"
+    if row["outcome"] == "late" and row["reason"] not in INCOMPLETE_REASONS and not row["missing_substations"]:
+        yield "is late, but names no missing substation"
     if is_final_refusal(row) and (period := find_refused_period(history, window)):
         if any(other.zone == window.zone and abs(other.start - window.start) < 60 * MILLISECOND
                and abs(other.start - period.start) < 20 * MILLISECOND for other in executions):

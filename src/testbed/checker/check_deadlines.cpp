@@ -84,11 +84,9 @@ void check_reported_outcome(const RunAnalysis& analysis, const WindowHistory& hi
     const CommandResult* execution = history.find_execution(substation);
     return execution != nullptr && !is_incomplete_execution(execution->result.verdict);
   };
-  if (outcome.outcome == Outcome::late && !analysis.is_any_master(outcome.master)) {
-    if (has_executed(outcome.master)) {
-      add_violation(report, Promise::p4, "the log of {} proved {} as late, although that substation executed it",
-                    analysis.get_node_name(outcome.master), analysis.format_window(outcome.window));
-    }
+  if (outcome.outcome == Outcome::late && !analysis.is_any_master(outcome.master) && has_executed(outcome.master)) {
+    add_violation(report, Promise::p4, "the log of {} proved {} as late, although that substation executed it",
+                  analysis.get_node_name(outcome.master), analysis.format_window(outcome.window));
   } else if (outcome.outcome == Outcome::late && std::ranges::all_of(as_span(targets), has_executed)) {
     add_violation(report, Promise::p4, "{} reported {} as late, although every target executed it",
                   analysis.get_node_name(outcome.master), analysis.format_window(outcome.window));

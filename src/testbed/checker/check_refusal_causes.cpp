@@ -75,9 +75,10 @@ class RefusalCauseCheck {
     }
   }
 
+  bool is_healthy(const Window& window) const { return !is_faulted(window.zone, get_cause_span(window)); }
+
   bool is_listed_and_healthy(const RefusalEntry& entry) const {
-    const Window& window = entry.refusal.window;
-    return !is_faulted(window.zone, get_cause_span(window)) && !coverage_.is_superseded(entry);
+    return is_healthy(entry.refusal.window) && !coverage_.is_superseded(entry);
   }
 
  private:
@@ -186,6 +187,9 @@ void check_refusal_causes(const RunAnalysis& analysis, Report& report) {
     }
     report.healthy_refusal_count += std::ranges::any_of(
         history.refusals, [&](const RefusalEntry& entry) { return check.is_listed_and_healthy(entry); });
+    report.healthy_master_refusal_count += std::ranges::any_of(history.refusals, [&](const RefusalEntry& entry) {
+      return analysis.is_any_master(entry.reporter) && check.is_healthy(entry.refusal.window);
+    });
   }
 }
 

@@ -132,6 +132,8 @@ struct Report {
   std::size_t excused_refusal_count = 0;
   /// Refused windows of healthy zones that the history lists.
   std::size_t healthy_refusal_count = 0;
+  /// Windows of healthy zones that a master refused, whether or not the history lists them.
+  std::size_t healthy_master_refusal_count = 0;
 };
 
 }  // namespace wabp

@@ -46,7 +46,7 @@ class EventLog : public LoggedArea {
   /// Passes the deadlines of the queued refusals, and waits for their query.
   std::vector<FaultEvent> wait_for_events(MasterEventLog& log) {
     log.log_entries(now);
-    std::vector<FaultEvent> events = log.log_entries(now += 10s);
+    std::vector<FaultEvent> events = log.log_entries(now += 3s);
     for (int poll_count = 0; events.empty() && poll_count < 3000; ++poll_count) {
       std::this_thread::sleep_for(10ms);
       events = log.log_entries(now += 1ms);

@@ -291,6 +291,13 @@ TEST_F(GoosePositionTest, OpenPositionExpiresWithItsTimeAllowedToLive) {
   EXPECT_TRUE(receive_position({.st_num = 1}, kOff));
 }
 
+TEST_F(GoosePositionTest, BooleanPositionIsTrueWhileClosed) {
+  constexpr std::uint8_t kBooleanTag = 0x83;
+  EXPECT_TRUE(receive_data({.st_num = 1}, {kBooleanTag, 1, 0, kBitStringDataTag, 3, 3, 0, 0}));
+  EXPECT_FALSE(receive_data({.st_num = 2}, {kBooleanTag, 1, 1, kBitStringDataTag, 3, 3, 0, 0}));
+  EXPECT_FALSE(source.has_failed_input(now));
+}
+
 TEST_F(GoosePositionTest, DisconnectorIsAnInputOfEachTerminalThatListsIt) {
   SubstationConfig station = make_test_station();
   station.terminals[0].disconnectors = {{"Q8"}, {"Q9"}};

@@ -81,6 +81,7 @@ TEST(AccessLinks, UrgentFramesThatFillALinkOf10MbitPerSecondCauseNoRefusalOfAHea
   EXPECT_THAT(report.violations, testing::IsEmpty());
   EXPECT_EQ(std::ranges::count(report.faults, FaultOutcome::on_time, &FaultReport::outcome), 20);
   EXPECT_EQ(report.healthy_refusal_count, 0);
+  EXPECT_EQ(report.healthy_master_refusal_count, 0);
 }
 
 TEST(AccessLinks, LinksOf2MbitPerSecondHideNoFaultButCauseRefusalsOfHealthyZones) {

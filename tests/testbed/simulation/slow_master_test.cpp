@@ -30,6 +30,7 @@ TEST(SlowMaster, RefusesNoHealthyZoneOnACoreThatCannotDecodeEveryBlock) {
   EXPECT_THAT(report.invalid_reasons, testing::IsEmpty());
   EXPECT_THAT(report.violations, testing::IsEmpty());
   EXPECT_EQ(report.healthy_refusal_count, 0);
+  EXPECT_EQ(report.healthy_master_refusal_count, 0);
 }
 
 TEST(SlowMaster, ReportsEachFaultButAlsoRefusesHealthyZonesOnACoreThatCannotReadItsSocket) {
