@@ -17,7 +17,7 @@ its id when one busbar leaves it. Only the planner looked for blocks, so it coul
 ## Decision
 
 - `record_predecessors()` compares two plans and keeps, in the registry, each zone's and breaker's transitive predecessors. A bus zone continues those that had one of its buses, and an added or removed one also follows its bays.
-  A branch continues one with its name, or else with its substations. A breaker continues the same device, or else one that bounded its branch in that substation. The second choices cover a rename without `--rename`. They can only add a
+  A branch continues one with its name and substations, or else with its substations, or else one that was rerouted or [cut](bugs/late-block-lapsed-at-a-cut-in.md). A breaker continues the same device, or else one that bounded its branch in that substation. The second choices cover a rename without `--rename`. They can only add a
   block, and the planner still refuses such a revision if it sees one.
 - **Generations.** The first design had none, and was wrong: after "A + B" has become "A" and "B", `block --zone A` would replace the order that binds B. So a zone that keeps its id through a split or join gets a new generation, which an order signs in an optional
   field. Each generation is a setting of its own. Orders of earlier releases have generation 0, and keep their bytes and signatures.

@@ -38,7 +38,7 @@ A zone's predecessors are the zones that had one of its buses, the same branch, 
 
 | Case | Rule |
 |---|---|
-| A divided zone | Each part inherits |
+| A divided zone | Each part inherits, also a new section that takes a bay |
 | Joined zones of one kind | Refused unless their settings are equal. No override counts as the defaults: inheriting would silently change the other zone |
 | A bus becomes a line's node, or the reverse | Only the values that differ from the former kind's defaults pass, so a bus gets no line's slope. A zone of the other kind without an override contradicts nothing |
 | Another line at the same node | Inherits nothing |

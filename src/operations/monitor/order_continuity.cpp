@@ -54,6 +54,13 @@ bool have_same_plant_name(const ZoneConfig& predecessor, const ZoneConfig& zone)
   return std::ranges::find_first_of(names, split_name(predecessor)) != names.end();
 }
 
+/// Returns whether `predecessor` is a branch with an end in a substation in which `zone` has no breaker.
+bool has_lost_branch_end(const ZoneConfig& predecessor, const ZoneConfig& zone) {
+  return is_branch_kind(predecessor.kind) && std::ranges::any_of(predecessor.breakers, [&](const ZoneTerminal& end) {
+           return std::ranges::count(zone.breakers, end.substation, &ZoneTerminal::substation) == 0;
+         });
+}
+
 /// The blocks of a zone that moves are left to its rollout.
 class OrderContinuityCheck {
  public:
@@ -123,7 +130,7 @@ class OrderContinuityCheck {
     for (const auto& [id, zone] : planned_zones_) {
       for (const ZonePredecessor& predecessor : zone.get_predecessors()) {
         const auto running = running_zones.find(predecessor.zone);
-        if (running == running_zones.end() ||
+        if (running == running_zones.end() || has_lost_branch_end(running->second, zone) ||
             (!remaining_zones.contains(predecessor.zone) && !have_same_plant_name(running->second, zone))) {
           continue;
         }

@@ -127,6 +127,15 @@ TEST_F(StationOrderTest, BlockedBreakerMayBeRenamedWhileItGetsANewId) {
   expect_zone_inhibition("ALD_A", "operator_block");
 }
 
+TEST_F(StationOrderTest, RevisionThatReroutesABlockedLineIsRefused) {
+  write_plan("run");
+  restart_nodes();
+  run_order("run", {"block", "--zone", "L1"}, 0);
+  edit_grid("L1,ALD_N1,Brenmoor", "L1,ALD_N1,Calder");
+  run_program({"wabp", "plan", get_path("grid"), "--output", get_path("run")}, 2);
+  EXPECT_THAT(read_output(), HasSubstr("the new plan does not have that element"));
+}
+
 TEST_F(StationOrderTest, RolloutTakesABlockToABreakerWithANewId) {
   write_plan("run");
   restart_nodes();

@@ -207,6 +207,16 @@ TEST_F(DeviceIdentity, SeparatedBusbarsInheritTheOverrideAndJoinOnlyIfTheyAgree)
   EXPECT_EQ(read_settings("MAIN + RES"), delayed_bus);
 }
 
+TEST_F(DeviceIdentity, ANewSectionInheritsTheOverrideOfTheBusWhoseBayItTakes) {
+  set_overrides({{"BB2", delayed}});
+  tables["buses"] += "Section,B,220,10,0\n";
+  tables["breakers"] += "BS,BB2,Section,\n";
+  replace_text("CB3,N1,BB2", "CB3,N1,Section");
+  plan_tables();
+  EXPECT_EQ(read_settings("BB2"), delayed_bus);
+  EXPECT_EQ(read_settings("Section"), delayed_bus);
+}
+
 TEST_F(DeviceIdentity, AnOverrideOfABusInAnotherZoneIsReported) {
   set_overrides({{"RES", delayed}});
   EXPECT_THAT(plan_tables(),

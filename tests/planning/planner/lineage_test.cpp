@@ -4,6 +4,7 @@
 #include "planning/planner/revision_fixture.hpp"
 #include "protocol/orders/order_table.hpp"
 #include "protocol/orders/target_location.hpp"
+#include "support/expected_failure.hpp"
 #include "support/station_examples.hpp"
 
 namespace wabp {
@@ -119,6 +120,43 @@ TEST_F(Lineage, UndeclaredRenameKeepsTheBlockButAnotherLineGetsNone) {
   EXPECT_THAT(list_bound_names(renamed), UnorderedElementsAre("North"));
   EXPECT_THAT(list_bound_names(removed), IsEmpty());
   EXPECT_THAT(list_bound_names(removed_breaker), IsEmpty());
+}
+
+TEST_F(Lineage, BlockStaysOnItsLineAfterAnUndeclaredExchangeOfNames) {
+  const OperatorOrder line = make_block(OrderScope::zone, "BEL-LIN");
+  replace_text("lines.csv", "BEL-LIN,", "Temporary,");
+  replace_text("lines.csv", "EAS-FEN,", "BEL-LIN,");
+  replace_text("lines.csv", "Temporary,", "EAS-FEN,");
+  plan_grid();
+  EXPECT_THAT(list_bound_names(line), UnorderedElementsAre("EAS-FEN"));
+}
+
+TEST_F(Lineage, BothSectionsAndTheRemainingBreakerKeepTheirBlocksAfterACutIn) {
+  const OperatorOrder line = make_block(OrderScope::zone, "EAS-FEN");
+  const OperatorOrder breaker = make_block(OrderScope::breaker, "EAS-FEN at FEN230");
+  const std::string rows = directory.read_file("grid/lines.csv");
+  const std::size_t start = rows.find("EAS-FEN,EAS230,");
+  const std::string row = rows.substr(start, rows.find('\n', start) - start);
+  replace_text("lines.csv", "EAS230,FEN230", "EAS230,LIN230");
+  append_row("lines.csv", boost::replace_all_copy(row, "EAS", "LIN"));
+  plan_grid();
+  EXPECT_THAT(list_bound_names(line), UnorderedElementsAre("EAS-FEN", "LIN-FEN"));
+  EXPECT_THAT(list_bound_names(breaker), UnorderedElementsAre("LIN-FEN at FEN230"));
+}
+
+TEST_F(Lineage, NewBreakerBlockBindsOnlyItsTargetAfterARepeatedConversion) {
+  std::filesystem::copy(grid_path, get_path("original_grid"));
+  append_row("buses.csv", "FEN_N1,Fenwick,230,0,0\nFEN_N2,Fenwick,230,0,0\nFEN230B,Fenwick,230,10,0");
+  append_row("breakers.csv", "Q1,FEN230,FEN_N1,breaker,,\nQ2,FEN_N1,FEN_N2,breaker,,\nQ3,FEN_N2,FEN230B,breaker,,");
+  replace_text("lines.csv", "EAS230,FEN230", "EAS230,FEN_N1");
+  replace_text("lines.csv", "DAL230B,FEN230", "DAL230B,FEN_N2");
+  plan_grid();
+  EXPECT_THAT(list_bound_names(make_block(OrderScope::breaker, "Q2")), UnorderedElementsAre("Q2"));
+  run_planner({get_path("original_grid")});
+  plan_grid();
+  EXPECT_THAT(list_bound_names(make_block(OrderScope::breaker, "Q2")),
+              has_known_bug("a repeated conversion shares breaker blocks", UnorderedElementsAre("Q2"),
+                            UnorderedElementsAre("Q1", "Q2", "Q3")));
 }
 
 }  // namespace

@@ -25,11 +25,11 @@ bool is_any_continued(const SuccessorPairs<Id>& pairs, const std::set<Id>& old_i
   });
 }
 
-/// Adds the pairs of elements for which `is_exact` holds, and then those for which `is_likely` holds among the elements
-/// that have none.
+/// For each of `predicates` in turn, adds the pairs of a removed and an added element for which it holds, among the
+/// elements that have no pair yet.
 template <class Id, class Element>
 void add_best_pairs(const std::map<Id, Element>& old_elements, const std::map<Id, Element>& elements,
-                    const auto& is_exact, const auto& is_likely, SuccessorPairs<Id>& pairs) {
+                    SuccessorPairs<Id>& pairs, const auto&... predicates) {
   const auto list_unique = [](const std::map<Id, Element>& own, const std::map<Id, Element>& other) {
     std::map<Id, const Element*> unique;
     for (const auto& [id, element] : own) {
@@ -49,13 +49,12 @@ void add_best_pairs(const std::map<Id, Element>& old_elements, const std::map<Id
         }
       }
     }
+    for (const auto& [old_id, id] : pairs) {
+      removed.erase(old_id);
+      added.erase(id);
+    }
   };
-  add_pairs(is_exact);
-  for (const auto& [old_id, id] : pairs) {
-    removed.erase(old_id);
-    added.erase(id);
-  }
-  add_pairs(is_likely);
+  (add_pairs(predicates), ...);
 }
 
 /// The plant of one plan, by permanent ids.
@@ -136,13 +135,28 @@ class SuccessorSearch {
   using BreakerPlant = PlantIndex::BreakerPlant;
 
   void match_branches() {
-    const auto has_same_name = [](const BranchPlant& old_branch, const BranchPlant& branch) {
-      return old_branch.name == branch.name;
+    const auto is_same_branch = [](const BranchPlant& old_branch, const BranchPlant& branch) {
+      return old_branch.name == branch.name && std::ranges::includes(branch.substations, old_branch.substations);
     };
     const auto has_same_ends = [](const BranchPlant& old_branch, const BranchPlant& branch) {
       return old_branch.substations == branch.substations;
     };
-    add_best_pairs(previous_.branches, revised_.branches, has_same_name, has_same_ends, zone_pairs);
+    std::set<std::set<NodeId>> added_ends;
+    for (const auto& [id, branch] : revised_.branches) {
+      if (!previous_.branches.contains(id)) {
+        added_ends.insert(branch.substations);
+      }
+    }
+    // A rerouted line keeps its name and an end. A cut-in of X replaces A-B with A-X and X-B.
+    const auto has_common_section = [&](const BranchPlant& old_branch, const BranchPlant& branch) {
+      std::set<NodeId> other_ends;
+      std::ranges::set_symmetric_difference(old_branch.substations, branch.substations,
+                                            std::inserter(other_ends, other_ends.end()));
+      return other_ends.size() < old_branch.substations.size() + branch.substations.size() &&
+             (old_branch.name == branch.name || (other_ends.size() > 1 && added_ends.contains(other_ends)));
+    };
+    add_best_pairs(previous_.branches, revised_.branches, zone_pairs, is_same_branch, has_same_ends,
+                   has_common_section);
   }
 
   void match_breakers() {
@@ -159,7 +173,7 @@ class SuccessorSearch {
       return old_breaker.bus == breaker.bus && old_breaker.is_feeder == breaker.is_feeder &&
              (breaker.is_feeder || has_same_role(old_breaker, breaker));
     };
-    add_best_pairs(previous_.breakers, revised_.breakers, is_same_device, has_same_role, breaker_pairs);
+    add_best_pairs(previous_.breakers, revised_.breakers, breaker_pairs, is_same_device, has_same_role);
   }
 
   /// A zone continues those that had one of its buses, but a node passes nothing from one branch to another. An added
@@ -288,9 +302,7 @@ void record_zone_predecessors(const SuccessorPairs<ZoneId>& pairs, const PlantIn
   }
 }
 
-}  // namespace
-
-void record_predecessors(const Plan& previous, Plan& plan) {
+PlantIndex index_previous_plant(const Plan& previous, const Plan& plan) {
   PlantIndex previous_plant(previous);
   for (const BranchIdentity& branch : plan.registry.branches) {
     // The registry has the names after the revision's renames.
@@ -298,6 +310,17 @@ void record_predecessors(const Plan& previous, Plan& plan) {
       entry->second.name = branch.name;
     }
   }
+  return previous_plant;
+}
+
+}  // namespace
+
+std::set<std::pair<ZoneId, ZoneId>> find_zone_successors(const Plan& previous, const Plan& plan) {
+  return SuccessorSearch(index_previous_plant(previous, plan), PlantIndex(plan)).zone_pairs;
+}
+
+void record_predecessors(const Plan& previous, Plan& plan) {
+  const PlantIndex previous_plant = index_previous_plant(previous, plan);
   const PlantIndex revised_plant(plan);
   const SuccessorSearch search(previous_plant, revised_plant);
   record_breaker_predecessors(search.breaker_pairs, plan.registry);

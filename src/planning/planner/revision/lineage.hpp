@@ -1,8 +1,14 @@
 #pragma once
 
+#include <set>
+#include <utility>
+
 #include "planning/planner/plan.hpp"
 
 namespace wabp {
+
+/// Returns the permanent ids of each zone of `previous` and each other zone of `plan` that continues it.
+std::set<std::pair<ZoneId, ZoneId>> find_zone_successors(const Plan& previous, const Plan& plan);
 
 /// Adds to the registry of `plan` the zones and breakers of `previous` that each of its own continues, with their
 /// earlier predecessors, so that the nodes apply the orders on those. Where plant may only have been renamed without

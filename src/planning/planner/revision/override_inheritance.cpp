@@ -7,6 +7,7 @@
 #include "common/core/errors.hpp"
 #include "planning/planner/revision/device_index.hpp"
 #include "planning/planner/revision/element_matching.hpp"
+#include "planning/planner/revision/lineage.hpp"
 #include "planning/planner/zone_settings.hpp"
 
 namespace wabp {
@@ -73,6 +74,26 @@ void add_breaker_failure_pairs(const Plan& previous, const Plan& plan, ZonePairs
   }
 }
 
+/// Pairs each bus zone that has only new buses with the remaining bus zones whose bays it takes.
+void add_new_section_pairs(const Plan& previous, const Plan& plan, ZonePairs& pairs) {
+  std::set<ZoneId> paired_zones;
+  std::set<ZoneId> continued_zones;
+  for (const auto& [index, old_index] : pairs) {
+    paired_zones.insert(index);
+    continued_zones.insert(old_index);
+  }
+  const auto old_zones = index_permanent_zones(previous);
+  const auto zones = index_permanent_zones(plan);
+  for (const auto& [old_id, id] : find_zone_successors(previous, plan)) {
+    const ZoneConfig& old_zone = *old_zones.at(old_id);
+    const ZoneConfig& zone = *zones.at(id);
+    if (zone.kind == ZoneKind::bus && old_zone.kind == ZoneKind::bus && !paired_zones.contains(zone.id) &&
+        continued_zones.contains(old_zone.id)) {
+      pairs.emplace(zone.id, old_zone.id);
+    }
+  }
+}
+
 ZonePairs find_zone_pairs(const Plan& previous, const Plan& plan) {
   ZonePairs pairs;
   if (std::ranges::none_of(previous.zones, [&](const ZoneConfig& zone) { return has_override(previous, zone); })) {
@@ -88,6 +109,7 @@ ZonePairs find_zone_pairs(const Plan& previous, const Plan& plan) {
   add_bus_pairs(previous, plan, pairs);
   add_branch_pairs(previous, plan, pairs);
   add_breaker_failure_pairs(previous, plan, pairs);
+  add_new_section_pairs(previous, plan, pairs);
   return pairs;
 }
 
