@@ -8,7 +8,8 @@ change of the line's owner awaited its rollout. The command exited 0, and the ot
 **Cause.** The client chose the areas from its own files, and matched a name only in the area that owns the line. The
 substation consulted only the commanding area's orders.
 
-**Fix.** The substation obeys the latest order on a breaker or zone among all of its areas, and reports these areas to
+**Fix.** The substation obeys the latest order on a breaker or zone among all of its areas (now only its own and the
+commanding one; see [the open bug](tie-breaker-block-of-0.5.0-binds-one-area.md)), and reports these areas to
 its masters. The client resolves a name to an id once, and gives the order, with one time of issue, to each area that
 its files or the substation name. It exits 1 if it missed one, unless the areas that it reached own every zone that can
 trip the breaker.

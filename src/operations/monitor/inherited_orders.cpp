@@ -69,9 +69,14 @@ std::vector<OperatorOrder> list_unbound_predecessors(const MasterClients& master
 /// Lifts the inherited orders of one area.
 class InheritedOrderLifter {
  public:
-  InheritedOrderLifter(const MasterClients& masters, OrderRecipients area_masters, const OperatorOrder& reversal,
-                       const OperatorKey& key, Duration timeout)
-      : masters_(masters), area_masters_(std::move(area_masters)), reversal_(reversal), key_(key), timeout_(timeout) {}
+  InheritedOrderLifter(const MasterClients& masters, const MasterClients& former_masters, OrderRecipients area_masters,
+                       const OperatorOrder& reversal, const OperatorKey& key, Duration timeout)
+      : masters_(masters),
+        former_masters_(former_masters),
+        area_masters_(std::move(area_masters)),
+        reversal_(reversal),
+        key_(key),
+        timeout_(timeout) {}
 
   /// Throws std::runtime_error, whose text says what is not confirmed.
   void lift_orders(std::string& text) {
@@ -138,11 +143,24 @@ class InheritedOrderLifter {
     return targets;
   }
 
-  /// Returns whether `order`, which binds `targets`, is one on a successor of the reversal's target.
+  /// Returns whether `order`, which binds `targets`, is one on a running successor of the reversal's target.
   bool is_for_later_revision(const OperatorOrder& order, const std::set<std::uint32_t>& targets) const {
+    const bool runs_later_generation = std::ranges::any_of(area_masters_, [&](const OrderRecipient& master) {
+      return get_target_generation(reversal_, get_zones(master)) > reversal_.zone_generation;
+    });
     return targets.contains(order.target) &&
-           (order.target == reversal_.target ? order.zone_generation > reversal_.zone_generation
-                                             : reversal_targets_.contains(order.target));
+           (order.target == reversal_.target
+                ? runs_later_generation && order.zone_generation > reversal_.zone_generation
+                : reversal_targets_.contains(order.target));
+  }
+
+  /// Returns whether `copy` fails to bind a target that `order` binds in this area's files of `former_masters_`.
+  bool is_lost_in_abort(const OperatorOrder& order, const OperatorOrder& copy) const {
+    return std::ranges::any_of(former_masters_, [&](const MasterClient& former) {
+      const MasterConfig& config = former.get_catalog().get_master();
+      return config.area.id == area_masters_.front().running->config.master.area.id &&
+             !std::ranges::includes(list_bound_targets(copy, config.zones), list_bound_targets(order, config.zones));
+    });
   }
 
   void lift_order(const OperatorOrder& order, std::string& text) const {
@@ -155,6 +173,7 @@ class InheritedOrderLifter {
           fmt::format("the {} of {} from an earlier revision remains until both masters run the same files",
                       get_name(order.action), name));
     }
+    std::vector<OperatorOrder> copies;
     for (const std::uint32_t target : targets) {
       OperatorOrder copy = quote_order(order);
       copy.target = target;
@@ -165,12 +184,24 @@ class InheritedOrderLifter {
                                              get_name(order.action), name, get_name(order.scope)));
       }
       const OperatorOrder* own_order = settings_.find_order(copy);
-      if (target != reversal_.target &&
-          (own_order == nullptr || (is_reversal(own_order->action) && own_order->issued_at <= order.issued_at))) {
-        confirm_order(copy);
-        text += fmt::format("{} keeps the {} that it shared with this {}.\n", format_target(copy),
-                            get_name(order.action), get_name(order.scope));
+      if (target == reversal_.target ||
+          (own_order != nullptr && is_reversal(own_order->action) && own_order->issued_at > order.issued_at)) {
+        continue;
       }
+      if (is_lost_in_abort(order, copy)) {
+        throw std::runtime_error(fmt::format(
+            "the {} remains, because {} shares it and would lose it in the files that `wabp rollout abort` returns to. "
+            "Give the order again after `commit` or `abort`",
+            get_name(order.action), format_target(copy)));
+      }
+      if (own_order == nullptr || is_reversal(own_order->action)) {
+        copies.push_back(copy);
+      }
+    }
+    for (const OperatorOrder& copy : copies) {
+      confirm_order(copy);
+      text += fmt::format("{} keeps the {} that it shared with this {}.\n", format_target(copy), get_name(order.action),
+                          get_name(order.scope));
     }
     OperatorOrder reversal = reversal_;
     reversal.target = order.target;
@@ -193,6 +224,7 @@ class InheritedOrderLifter {
   }
 
   const MasterClients& masters_;
+  const MasterClients& former_masters_;
   /// Those that answer.
   OrderRecipients area_masters_;
   const OperatorOrder& reversal_;
@@ -251,8 +283,9 @@ OrderReport inhibit_former_targets(const MasterClients& masters, const MasterCli
   return report;
 }
 
-OrderReport lift_inherited_orders(const MasterClients& masters, const OrderRecipients& recipients,
-                                  const OperatorOrder& reversal, const OperatorKey& key, Duration timeout) {
+OrderReport lift_inherited_orders(const MasterClients& masters, const MasterClients& former_masters,
+                                  const OrderRecipients& recipients, const OperatorOrder& reversal,
+                                  const OperatorKey& key, Duration timeout) {
   std::map<AreaId, OrderRecipients> area_masters;
   for (const OrderRecipient& recipient : recipients) {
     if (recipient.running) {
@@ -262,7 +295,7 @@ OrderReport lift_inherited_orders(const MasterClients& masters, const OrderRecip
   OrderReport report{.is_confirmed = true};
   for (const auto& [area, answering] : area_masters) {
     try {
-      InheritedOrderLifter(masters, answering, reversal, key, timeout).lift_orders(report.text);
+      InheritedOrderLifter(masters, former_masters, answering, reversal, key, timeout).lift_orders(report.text);
     } catch (const std::runtime_error& error) {
       report.is_confirmed = false;
       report.text += fmt::format("NOT confirmed: in area {}, {}\n", to_underlying(area), error.what());

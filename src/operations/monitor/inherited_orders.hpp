@@ -17,8 +17,10 @@ OrderReport inhibit_former_targets(const MasterClients& masters, const MasterCli
                                    const OperatorOrder& order, const OperatorKey& key, Duration timeout);
 
 /// Reverses the inherited orders that bind the target of `reversal` in the areas of `recipients`.
-/// Their other successors get a copy first, and so stay inhibited.
-OrderReport lift_inherited_orders(const MasterClients& masters, const OrderRecipients& recipients,
-                                  const OperatorOrder& reversal, const OperatorKey& key, Duration timeout);
+/// Their other successors get a copy first, and so stay inhibited. An order is not reversed if such a copy would not
+/// bind the files of `former_masters`, to which the abort of a pending rollout returns.
+OrderReport lift_inherited_orders(const MasterClients& masters, const MasterClients& former_masters,
+                                  const OrderRecipients& recipients, const OperatorOrder& reversal,
+                                  const OperatorKey& key, Duration timeout);
 
 }  // namespace wabp

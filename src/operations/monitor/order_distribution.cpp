@@ -41,9 +41,14 @@ std::set<AreaId> fetch_blocking_areas(const MasterClients& masters, const Operat
 
 class OrderDistribution {
  public:
-  OrderDistribution(const MasterClients& masters, OperatorOrder order, const OrderTarget& target,
-                    const OperatorKey& key, Duration timeout)
-      : masters_(masters), order_(std::move(order)), target_(target), key_(key), timeout_(timeout) {
+  OrderDistribution(const MasterClients& masters, const MasterClients& former_masters, OperatorOrder order,
+                    const OrderTarget& target, const OperatorKey& key, Duration timeout)
+      : masters_(masters),
+        former_masters_(former_masters),
+        order_(std::move(order)),
+        target_(target),
+        key_(key),
+        timeout_(timeout) {
     order_.scope = target.scope;
     order_.target = target.id;
     order_.location = target.location;
@@ -120,7 +125,7 @@ class OrderDistribution {
   void lift_in_new_recipients() {
     const OrderRecipients recipients(recipients_.begin() + lifted_count_, recipients_.end());
     lifted_count_ = std::ssize(recipients_);
-    const OrderReport lifted = lift_inherited_orders(masters_, recipients, order_, key_, timeout_);
+    const OrderReport lifted = lift_inherited_orders(masters_, former_masters_, recipients, order_, key_, timeout_);
     report_.is_confirmed &= lifted.is_confirmed;
     report_.text += lifted.text;
   }
@@ -409,6 +414,7 @@ class OrderDistribution {
   }
 
   const MasterClients& masters_;
+  const MasterClients& former_masters_;
   OperatorOrder order_;
   const OrderTarget& target_;
   const OperatorKey& key_;
@@ -421,9 +427,9 @@ class OrderDistribution {
 
 }  // namespace
 
-OrderReport distribute_order(const MasterClients& masters, OperatorOrder order, const OrderTarget& target,
-                             const OperatorKey& key, Duration timeout) {
-  return OrderDistribution(masters, std::move(order), target, key, timeout).execute_orders();
+OrderReport distribute_order(const MasterClients& masters, const MasterClients& former_masters, OperatorOrder order,
+                             const OrderTarget& target, const OperatorKey& key, Duration timeout) {
+  return OrderDistribution(masters, former_masters, std::move(order), target, key, timeout).execute_orders();
 }
 
 }  // namespace wabp

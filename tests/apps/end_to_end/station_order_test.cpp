@@ -1,4 +1,5 @@
 #include "apps/end_to_end/two_area_test.hpp"
+#include "support/expected_failure.hpp"
 
 namespace wabp {
 namespace {
@@ -53,6 +54,21 @@ class StationOrderTest : public TwoAreaTest {
     restart_nodes();
   }
 
+  /// Deploys a revision that separates the double busbar and moves unrelated lines, and leaves its rollout pending.
+  void separate_busbars_in_rollout() {
+    exchange_tie_lines("run");
+    write_double_busbar(false);
+    revise_plan("run");
+    run_order("run", {"rollout", "begin"}, 0);
+    restart_nodes();
+  }
+
+  void abort_rollout() {
+    install_configs_from_copy();
+    restart_nodes();
+    run_order("run", {"rollout", "abort"}, 0);
+  }
+
   void deploy_with_rollout() {
     run_order("run", {"rollout", "begin"}, 0);
     restart_nodes();
@@ -92,6 +108,21 @@ TEST_F(StationOrderTest, OrderOnABreakersFailureCoversBothDirectionsOrNamesTheMi
   expect_blocks(IsEmpty());
   EXPECT_THAT(run_order("run/nodes/area1-primary", {"block", "--zone", "breaker of CB2"}, 1),
               HasSubstr("area 0 may have the other direction"));
+}
+
+TEST_F(StationOrderTest, SingleStoredOrderOnABreakersFailureCoversBothDirections) {
+  write_plan("run");
+  start_with_copy();
+  // Without the opposite zone's name, the command signs a single order, as release 0.7.0 did.
+  for (const std::string master : {"area0-primary", "area0-standby"}) {
+    replace_text("copy/nodes/" + master + "/config.toml", "breaker of CB2 (reverse)", "renamed");
+  }
+  run_order("copy", {"block", "--zone", "breaker of CB2"}, 0);
+  expect_zone_inhibition("breaker of CB2", "operator_block");
+  const nlohmann::json zones = query_run({"status"}).at("areas").at(0).at("unprotected_zones");
+  const auto is_blocked = [](const nlohmann::json& zone) { return zone["inhibition"] == "operator_block"; };
+  EXPECT_THAT(std::ranges::count_if(zones, is_blocked),
+              has_known_bug("a block of a breaker's failure from 0.7.0 covers one direction", 2, 1));
 }
 
 TEST_F(StationOrderTest, BlockBetweenThePlanAndItsDeploymentFollowsTheBreaker) {
@@ -188,6 +219,30 @@ TEST_F(StationOrderTest, SeparatedBusbarsInheritTheOrdersAndAreLiftedOneByOne) {
   expect_blocks(ElementsAre("0 ALD_A"));
   expect_zone_inhibition("ALD_B", "");
   expect_zone_inhibition("ALD_A", "shadow_mode");
+}
+
+TEST_F(StationOrderTest, UnblockIsRefusedWhileAnAbortWouldLoseTheBlockOfAnotherSuccessor) {
+  write_double_busbar(true);
+  write_plan("run");
+  start_with_copy();
+  run_order("run", {"block", "--zone", "ALD_A + ALD_B"}, 0);
+  separate_busbars_in_rollout();
+  EXPECT_THAT(run_order("run", {"unblock", "--zone", "ALD_A"}, 1), HasSubstr(R"("ALD_B" shares it)"));
+  abort_rollout();
+  expect_zone_inhibition("ALD_A + ALD_B", "operator_block");
+}
+
+TEST_F(StationOrderTest, RestoredFilesLiftTheBlockOfAnAbortedGeneration) {
+  write_double_busbar(true);
+  write_plan("run");
+  start_with_copy();
+  separate_busbars_in_rollout();
+  run_order("run", {"block", "--zone", "ALD_A"}, 0);
+  EXPECT_THAT(run_order("copy", {"unblock", "--zone", "ALD_A + ALD_B"}, 1), HasSubstr("NOT"));
+  abort_rollout();
+  expect_zone_inhibition("ALD_A + ALD_B", "operator_block");
+  run_order("copy", {"unblock", "--zone", "ALD_A + ALD_B"}, 0);
+  expect_blocks(IsEmpty());
 }
 
 TEST_F(StationOrderTest, JoinedBusbarsKeepTheBlockOfEither) {

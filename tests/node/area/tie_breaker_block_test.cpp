@@ -2,6 +2,7 @@
 
 #include "node/area_harness/area_harness.hpp"
 #include "operations/admin/status_json.hpp"
+#include "support/expected_failure.hpp"
 
 namespace wabp {
 namespace {
@@ -47,6 +48,29 @@ TEST_F(TieBreakerBlockTest, AreaBlockAndShadowModeDoNotStopTheOtherArea) {
   apply_order(far_area, OrderAction::shadow_on, OrderScope::area);
   run_for(1s);
   EXPECT_EQ(count_remote_trips(), 2);
+}
+
+TEST_F(TieBreakerBlockTest, BlockThatOnlyTheOwnerOfTheLineStoresStopsTheAreaOfTheBus) {
+  const std::vector<ZoneConfig>& zones = get_host(far_end.substation).substation_config.zones;
+  const auto bus = std::ranges::find_if(zones, [&](const ZoneConfig& zone) {
+    return zone.kind == ZoneKind::bus && std::ranges::count(zone.breakers, far_end) > 0;
+  });
+  ASSERT_NE(bus, zones.end());
+  const auto count_tie_breaker_trips = [&](AreaId order_area) {
+    AreaHarness harness(
+        "[[event]]\naction = 'fault'\nname = 'f'\nelement = 'bus'\ntype = 'abc'\nat_ms = 1000\nelement_name = '" +
+            bus->name + "'",
+        2);
+    const OperatorOrder order{order_area, OrderAction::block, OrderScope::breaker, to_underlying(far_end.terminal)};
+    EXPECT_EQ(harness.submit_order(get_area(plan, order_area).masters[0], order), OrderResult::accepted);
+    harness.run_for(1200ms);
+    EXPECT_GT(harness.count_remote_trips(), 0);
+    return std::ranges::count_if(harness.grid.get_record().breaker_operations,
+                                 [&](const auto& operation) { return operation.breaker == far_end.terminal; });
+  };
+  EXPECT_EQ(count_tie_breaker_trips(far_area), 0);
+  EXPECT_THAT(count_tie_breaker_trips(line.area),
+              has_known_bug("a tie breaker's block from 0.4.0 or 0.5.0 binds only the line's owner", 0, 1));
 }
 
 /// A revision has added the line, so only the far area has the blocks that its breaker got earlier.

@@ -79,7 +79,9 @@ OrderReport send_order(const OrderOptions& options, const OperatorKey& key, Oper
   selection.allows_removed_target = is_reversal(options.action);
   const OrderTarget target = resolve_targets(masters, selection);
   order = {.action = options.action, .reason = {options.reason.begin(), options.reason.end()}};
-  OrderReport report = distribute_order(masters, order, target, key, from_milliseconds(options.timeout_ms));
+  const MasterClients former_masters = find_running_masters(options.path);
+  OrderReport report =
+      distribute_order(masters, former_masters, order, target, key, from_milliseconds(options.timeout_ms));
   order.area = target.areas.empty() ? AreaId{} : *target.areas.begin();
   order.scope = target.scope;
   order.target = target.id;
@@ -87,8 +89,8 @@ OrderReport send_order(const OrderOptions& options, const OperatorKey& key, Oper
   order.location = target.location;
   order.zone_generation = target.generation;
   if (report.is_confirmed && is_inhibiting(order.action)) {
-    const OrderReport former = inhibit_former_targets(masters, find_running_masters(options.path), order, key,
-                                                      from_milliseconds(options.timeout_ms));
+    const OrderReport former =
+        inhibit_former_targets(masters, former_masters, order, key, from_milliseconds(options.timeout_ms));
     report.is_confirmed = former.is_confirmed;
     report.text += former.text;
   }
