@@ -24,7 +24,7 @@ An unknown line disconnector needed no change: one that reads closed was already
 The CT's current is fed from one side, and counts in the zone of the other. The same current flows in a real fault of that zone behind a position that is late or wrong.
 
 **A coupler** has a VT on each side. If only its CT unbalances a busbar, and it was idle before, the position and the voltages must agree. The voltages count only a cycle after the current began, because a coupler that closes onto a
-faulted, dead busbar has different phasors on its two sides until then, and the feeding busbar would trip.
+faulted, dead busbar has different phasors on its two sides until then, and the feeding busbar would trip. A difference must then [last for 25 ms](bugs/coupler-closed-onto-a-fault-tripped-the-feeding-busbar.md).
 
 **A branch** has no VT on the line, so the other CTs decide. An open position is overruled once their differential operates without that CT. They keep its bound on the charging current, which they supply.
 

@@ -29,6 +29,9 @@ constexpr int kSwitchingSampleCount = 4;
 constexpr double kMinInfeedRatio = 0.75;
 /// The errors of two class 3P VTs.
 constexpr double kBusbarVoltageTolerancePu = 0.1;
+/// The voltages across a coupler that reads open must differ for this long after its current has settled. It outlasts
+/// the phasors' transient after a closure, and the decay of the current's phasor after an interruption.
+constexpr Duration kEndFaultConfirmationTime = kFilterSettlingTime + 5ms;
 
 CtLinearity assess_linearity(const TerminalRecord& record) {
   const unsigned phases = record.get_nonlinear_phases();
@@ -195,12 +198,17 @@ void BusbarMonitor::update_couplers(Tick tick, std::span<const TerminalRecord> r
     if (Bay& bay = bays_[index]; layout_.bays[index].coupled_busbar) {
       const bool is_idle = !has_bay_current(layout_, currents_, index);
       bay.last_idle_tick = is_idle ? tick : bay.last_idle_tick;
-      settled_couplers_[index] = tick > bay.last_idle_tick + kFilterSettlingTime;
       const TerminalRecord& record = records[bay.terminal_index];
       if (!record.is_unmeasured()) {
         open_couplers_[index] =
             !record.has_flag(TerminalFlag::breaker_closed) && (open_bays_[index] || open_couplers_[index]);
       }
+      // Equal voltages restart the confirmation time, but not the settling time.
+      if ((separate_busbars_[*layout_.bays[index].coupled_busbar] & read_connections_[index]).none()) {
+        bay.last_idle_tick = std::max(bay.last_idle_tick, tick - kFilterSettlingTime - 1ms);
+      }
+      settled_couplers_[index] = tick > bay.last_idle_tick + kFilterSettlingTime +
+                                            (open_couplers_[index] ? kEndFaultConfirmationTime : Duration{});
     }
   }
 }
@@ -379,8 +387,8 @@ void BusbarMonitor::update_failure(Tick tick, FailureZone& zone, TerminalRecord&
 void BusbarMonitor::update_records(const Measurement& measurement, std::span<TerminalRecord> records) {
   const Tick tick = measurement.tick;
   read_currents(measurement, records);
-  update_couplers(tick, records);
   compare_voltages(measurement);
+  update_couplers(tick, records);
   const bool is_picked_up =
       std::ranges::any_of(bays_, [&](const Bay& bay) { return records[bay.terminal_index].is_picked_up(); });
   tie_onsets_.add_increments(tick, layout_, connections_, increments_, !is_picked_up);

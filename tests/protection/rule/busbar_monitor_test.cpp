@@ -31,6 +31,8 @@ class BusbarMonitorTest : public testing::Test {
   void run_ticks(int count, std::array<double, 5> currents_pu) {
     for (int step = 0; step < count; ++step) {
       Measurement measurement{tick += 1ms, std::vector<BusMeasurement>(2), std::vector<TerminalMeasurement>(5)};
+      measurement.buses[0].is_valid = measurement.buses[1].is_valid = voltage_difference_pu.has_value();
+      measurement.buses[1].voltage = {voltage_difference_pu.value_or(0)};
       for (std::size_t index = 0; index < records.size(); ++index) {
         measurement.terminals[index].current = {currents_pu[index]};
         measurement.terminals[index].increment = {increments_pu[index]};
@@ -65,6 +67,8 @@ class BusbarMonitorTest : public testing::Test {
   std::array<std::uint8_t, 5> open_disconnectors{0b10, 0b10, 0b01, 0b01, 0};
   std::array<std::uint8_t, 5> unknown_disconnectors{};
   std::array<double, 5> increments_pu{};
+  /// Between the busbars. Without it, both VTs are invalid.
+  std::optional<double> voltage_difference_pu;
   Direction direction = Direction::none;
   std::uint8_t nonlinear_phases = 0;
   bool is_fault_proven = true;
@@ -85,6 +89,24 @@ TEST_F(BusbarMonitorTest, KeepsItsSelectionUntilTheFirstBusbarIsCleared) {
   run_ticks(20, {0, 0, -12, -15, 0});
   EXPECT_EQ(records[3].omitted_breakers.mask, 0b00011);
   EXPECT_GT(get_window_start(), cleared_at);
+}
+
+TEST_F(BusbarMonitorTest, EndFaultOfACouplerThatReadsOpenNeedsALastingVoltageDifference) {
+  const auto run_coupler_fault = [&](int tick_count, double difference_pu) {
+    voltage_difference_pu = difference_pu;
+    run_ticks(tick_count, {1, -1, -12, -15, 27});
+    return records[0].has_flag(TerminalFlag::bus_faulted);
+  };
+  direction = Direction::open;
+  run_ticks(100, {1, -1, 2, -2, 0});
+  direction = Direction::none;
+  fault_onset = tick;
+  // The voltage phasors settle later than a cycle after a closure, and differ again after an interruption.
+  EXPECT_FALSE(run_coupler_fault(25, 0.5));
+  EXPECT_FALSE(run_coupler_fault(40, 0));
+  EXPECT_FALSE(run_coupler_fault(22, 0.5));
+  EXPECT_TRUE(run_coupler_fault(10, 0.5));
+  EXPECT_EQ(records[0].omitted_breakers.mask, 0b00011);
 }
 
 TEST_F(BusbarMonitorTest, LeavesAFaultOfBothBusbarsToBeRefused) {

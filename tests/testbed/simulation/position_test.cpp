@@ -135,6 +135,45 @@ TEST_F(PositionFault, EndFaultOfASingleBreakerWithoutAPositionSparesTheFarEnd) {
                             UnorderedElementsAre("BEL-CAR at BEL400", "BEL-CAR at CAR400")));
 }
 
+TEST_F(PositionFault, EndFaultJustAfterTheOpeningSparesTheFarEnd) {
+  const auto simulate_opening = [&](int at_ms) {
+    simulate_events({format_switching(at_ms, "BEL-CAR at BEL400", "open", 5)},
+                    "element_name = 'BEL400', end_fault_breaker_name = 'BEL-CAR at BEL400'");
+  };
+  simulate_opening(500);
+  expect_refusal();
+  simulate_opening(575);
+  EXPECT_THAT(tripped_breakers, has_known_bug("an end fault just after the opening trips the line", IsEmpty(),
+                                              UnorderedElementsAre("BEL-CAR at BEL400", "BEL-CAR at CAR400")));
+}
+
+TEST_F(PositionFault, LightlyLoadedLineWithOneInfeedTripsBehindABreakerThatWronglyReadsOpen) {
+  edit_grid("generators.csv", "KES115,80,70,0.9,0.1\n", "");
+  edit_grid("buses.csv", "KES115,Kestrel,115,0,0", "KES115,Kestrel,115,5,0");
+  simulate_events({format_switching(100, "EAS-KES at EAS115", "closed")}, "element_name = 'EAS-KES', type = 'ag'");
+  EXPECT_EQ(outcome, FaultOutcome::on_time);
+  simulate_events({format_failure("wrong_position", "EAS-KES at EAS115")}, "element_name = 'EAS-KES', type = 'ag'");
+  EXPECT_THAT(outcome, has_known_bug("an open position blocks the trip of a line with one infeed",
+                                     FaultOutcome::on_time, FaultOutcome::refused));
+  EXPECT_THAT(violations, IsEmpty());
+}
+
+TEST_F(PositionFault, FaultThatReturnsThroughOneEndTripsAfterATripDelay) {
+  scenario_keys = "protection.trip_delay_ms = 100\ngrid.waveforms = true";
+  const auto simulate_reclose = [&](int dead_time_ms) {
+    simulate_events({format_switching(641, "BEL-EAS at EAS230", "open", 5)},
+                    fmt::format("element_name = 'BEL-EAS', type = 'ag', local_clear_ms = 40, reclose_after_ms = {}, "
+                                "permanent = true, fails_at_reclose = true",
+                                dead_time_ms));
+  };
+  simulate_reclose(40);
+  EXPECT_THAT(later_outcomes, ElementsAre(FaultOutcome::on_time));
+  simulate_reclose(58);
+  EXPECT_THAT(later_outcomes, ElementsAre(has_known_bug("a fault that returns through one end is not persistent",
+                                                        FaultOutcome::on_time, FaultOutcome::late)));
+  EXPECT_THAT(violations, IsEmpty());
+}
+
 TEST_F(PositionFault, LineFaultTripsBehindABreakerThatWronglyReadsOpen) {
   for (const auto& [line, breaker] :
        {std::pair("BEL-CAR", "BEL-CAR at BEL400"), std::pair("EAS-KES", "EAS-KES at EAS115")}) {
