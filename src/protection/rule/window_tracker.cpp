@@ -126,6 +126,16 @@ bool WindowTracker::apply_trip_delay(Tick tick, const RecordSummary& summary, co
   if (const std::optional<EpisodeReport> report = episodes_.add_records(zone_, tick, summary, result)) {
     on_episode_end(*report, received_at);
   }
+  // `episodes_` ignores the late records that fill a gap, and they may be the only ones of a fault that has ended.
+  if (result.delayed_start && tick <= last_long_gap_tick_ && tick < last_interruption_tick_ &&
+      !usable_ticks_.contains(tick) && !is_tick_reported(tick)) {
+    const Window window{zone_.id, 1, std::max(*result.delayed_start, refused_until_)};
+    add_hidden_candidate(
+        {window, RefusalReason::missing_frames, candidate_ ? candidate_->refusal.substations : SubstationSet{}}, tick,
+        received_at);
+    candidate_->refusal.window.start = std::min(get_candidate_window().start, window.start);
+    candidate_->first_tick = std::min(candidate_->first_tick, tick);
+  }
   return result.is_trip && !episodes_.get_timer().permits_trip(zone_, *result.window, tick, summary.get_records());
 }
 

@@ -57,11 +57,11 @@ bool CoverageIndex::is_superseded_by_peer(const RefusalEntry& entry) const {
   const Window& window = entry.refusal.window;
   const ZoneConfig& zone = analysis_.get_zone(window.zone);
   const AreaConfig& area = analysis_.get_area(zone.area);
-  if (window.stage != 1 || !is_master(area, entry.reporter)) {
+  if (window.stage != 1 || !is_master(area, entry.reporter) || zone.settings.trip_delay > 0ms) {
     return false;
   }
   const NodeId peer = get_peer_master(area, entry.reporter);
-  const Duration length = area.timing.window_length + zone.settings.trip_delay;
+  const Duration length = area.timing.window_length;
   const auto is_covered_by_peer = [&](NodeId member) {
     const auto covered = reporter_times_.find({peer, member});
     return covered != reporter_times_.end() &&

@@ -1,5 +1,6 @@
 #include "operations/events/master_event_log.hpp"
 #include "operations/simulated_history/simulated_history.hpp"
+#include "support/expected_failure.hpp"
 
 namespace wabp {
 namespace {
@@ -110,6 +111,47 @@ TEST(SupersededRefusal, IsUnconfirmedUntilThePeerCanHaveLoggedItsCoverage) {
   };
   EXPECT_EQ(query_primary_at(1500ms), "unconfirmed");
   EXPECT_EQ(query_primary_at(2700ms), "refused");
+}
+
+/// A fault ends within the trip delay, while the primary lacks one end for 39 ms. `standby_event` is an inline table.
+SimulatedHistory simulate_fault_in_short_gap(const std::string& standby_event) {
+  return SimulatedHistory(fmt::format(
+      "seed = 5103\nduration_ms = 3000\ngrid.substations = 4\nnetwork.delay_ms = [2, 5]\n"
+      "protection.trip_delay_ms = 200\nevent = [{{at_ms = 500, action = 'fault', name = 'f', local_clear_ms = 20, "
+      "type = 'ag', single_pole = true, reclose_after_ms = 50, element_name = 'line s0001-s0002 138kV #2'}}, {}, "
+      "{{at_ms = 500, action = 'cut', target = 'area0-primary', peer = 'terminal:f', duration_ms = 39}}]\n",
+      standby_event));
+}
+
+TEST(FaultInShortGap, KeepsTheRefusalOfTheMasterWithTheLongerGap) {
+  const SimulatedHistory history = simulate_fault_in_short_gap(
+      "{at_ms = 400, action = 'cut', target = 'area0-standby', peer = 'terminal:f', duration_ms = 400}");
+  EXPECT_THAT(history.get_report().violations, IsEmpty());
+  EXPECT_THAT(history.list_fault_rows(), testing::Not(IsEmpty()));
+}
+
+TEST(FaultInShortGap, IsReportedByALoneMaster) {
+  const SimulatedHistory history =
+      simulate_fault_in_short_gap("{at_ms = 400, action = 'kill', target = 'area0-standby'}");
+  EXPECT_THAT(history.get_report().violations, IsEmpty());
+  EXPECT_THAT(history.list_fault_rows(), testing::Not(IsEmpty()));
+}
+
+TEST(RefusalMergedAfterARestart, GivesAnEventOrSignalsALoss) {
+  const SimulatedHistory history(format_scenario(
+      "{at_ms = 1000, action = 'fault', name = 'f', local_clear_ms = 60}, {at_ms = 800, action = 'cut', "
+      "target = 'terminal:f', duration_ms = 600}"));
+  const RefusalEntry refusal = list_logged_refusals(history).at(0);
+  EventFeed feed(MasterEventLog::kFeedCapacity, refusal.refusal.window.start + 1s);
+  MasterEventLog event_log(history.get_sources().back(), feed, 0s);
+  feed.mark_earlier_history();
+  event_log.log_entries(0s);
+  ASSERT_TRUE(event_log.take_loss_flag());
+  feed.add_merged_entry(refusal);
+  event_log.log_entries(5s);
+  const bool has_event = !event_log.log_entries(15s).empty();
+  EXPECT_THAT(has_event || event_log.take_loss_flag(),
+              has_known_bug("a refusal that is merged after a restart gives no event", true, false));
 }
 
 class ReturningStandby : public testing::TestWithParam<std::tuple<std::string, bool>> {};

@@ -1,4 +1,5 @@
 #include "operations/simulated_history/simulated_history.hpp"
+#include "support/expected_failure.hpp"
 
 namespace wabp {
 namespace {
@@ -26,6 +27,17 @@ TEST(UnloggedTrip, IsUnconfirmedIfTheHoldersDiskIsFull) {
   expect_unconfirmed_trip(
       simulate_unlogged_trip("{at_ms = 500, action = 'disk_full', target = 'area0-primary'},"
                              "{at_ms = 800, action = 'cut', target = 'area0-standby', peer = 'area0-primary'}"));
+}
+
+TEST(UnloggedTrip, IsUnconfirmedIfTheSubstationsDiskIsFull) {
+  const SimulatedHistory history(format_scenario(
+      "{at_ms = 1000, action = 'fault', name = 'f', element = 'bus', type = 'abc'},"
+      "{at_ms = 500, action = 'disk_full', target = 'terminal:f'},"
+      "{at_ms = 800, action = 'cut', target = 'area0-standby', peer = 'terminal:f', duration_ms = 600},"
+      "{at_ms = 990, action = 'kill', target = 'area0-primary', scope = 'host', on = 'decision', sent_count = 1}"));
+  EXPECT_EQ(history.get_record().grid.faults.at(0).periods.at(0).cleared_by, TripOrigin::wabp);
+  EXPECT_THAT(list_outcomes(history.list_fault_rows()).at(0),
+              has_known_bug("a trip reads refused while its substation's disk is full", "unconfirmed", "refused"));
 }
 
 TEST(UnloggedTrip, IsRefusedOnceTheSubstationHasReturnedWithoutAnExecution) {
