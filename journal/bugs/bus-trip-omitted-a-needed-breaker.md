@@ -1,6 +1,6 @@
 # A bus trip omitted a needed breaker in `station_positions`
 
-**Open, not traced, and without a test.** It may be a known limit of wrong positions.
+**Open and not traced.** `KnownViolations.BusTripBesideFailedPositionsOpensEveryNeededBreaker` is expected to fail. It may be a known limit of wrong positions.
 
 - **Found by:** a developer (a model), in `wabp campaign --class station_positions --runs 100`, as its only failed run.
 - **Steps:** The same command with `--seed 87 --runs 1`. It fails alike before and after the [coupler's confirmation time](coupler-closed-onto-a-fault-tripped-the-feeding-busbar.md).

@@ -28,6 +28,12 @@ TEST(KnownViolations, OneCoreBusHasNoRefusalLongAfterTheTripOfItsLine) {
                                                         "6[0-9]{3} ms\\), although nothing disturbed the grid"))));
 }
 
+TEST(KnownViolations, BusTripBesideFailedPositionsOpensEveryNeededBreaker) {
+  EXPECT_THAT(execute_campaign_run({.failure_class = FailureClass::station_positions}, 87).failures,
+              has_known_bug("a bus trip beside failed position inputs omits a breaker", testing::IsEmpty(),
+                            testing::ElementsAre(testing::MatchesRegex("P4: .*s0000 230kV.*CB5.*"))));
+}
+
 TEST(KnownViolations, ShortWeakFaultDuringTwoOthersHasARowWithATripDelay) {
   const CampaignRun run =
       execute_campaign_run({.failure_class = FailureClass::backup_duty, .one_core_percent = 0}, 910157);
