@@ -29,9 +29,10 @@ TEST(KnownViolations, OneCoreBusHasNoRefusalLongAfterTheTripOfItsLine) {
 }
 
 TEST(KnownViolations, BusTripBesideFailedPositionsOpensEveryNeededBreaker) {
-  EXPECT_THAT(execute_campaign_run({.failure_class = FailureClass::station_positions}, 87).failures,
-              has_known_bug("a bus trip beside failed position inputs omits a breaker", testing::IsEmpty(),
-                            testing::ElementsAre(testing::MatchesRegex("P4: .*s0000 230kV.*CB5.*"))));
+  EXPECT_THAT(
+      execute_campaign_run({.failure_class = FailureClass::station_positions}, 87).failures,
+      has_known_bug("a bus trip beside failed position inputs omits a breaker", testing::IsEmpty(),
+                    testing::Each(testing::MatchesRegex("P4: s000. executed bus s0000 230kV .* without breaker .*"))));
 }
 
 TEST(KnownViolations, ShortWeakFaultDuringTwoOthersHasARowWithATripDelay) {
