@@ -41,5 +41,5 @@ No scenario file and no seed changed. Seven changes check less than before. None
 
 ## Repairs
 
-Five of the weaker changes were repaired as proposed: the `late` row without a name, the `late` entry of another substation, the count of one master's refusals, the wait for an event, and the boolean position.
-Two remain: a case whose keys differ only after the offset's proof, and the tie lines' breakers in `may_withhold_breaker`.
+Six of the weaker changes were repaired as proposed: the `late` row without a name, the `late` entry of another substation, the count of one master's refusals, the wait for an event, the boolean position, and the tie lines' breakers in `may_withhold_breaker`.
+One remains: a case whose keys differ only after the offset's proof.

@@ -12,6 +12,7 @@ from typing import Any
 
 from audit.formats import MILLISECOND, Window
 from audit.history import CONFIG_MISMATCH, History
+from audit.orders import BREAKER_FAILURE_KIND, Setting
 from audit.random_scenario import generate_scenario
 from audit.rows import check_filters, find_row_errors
 from audit.status import list_symptoms
@@ -95,6 +96,15 @@ class AuditExemptionTest(unittest.TestCase):
         self.history.commands = [SimpleNamespace(verdict=CONFIG_MISMATCH, time=INCEPTION, substation=0)]
         assert_known_bug("one rejected command excuses config_mismatch for ever",
                          self.list_alarm_symptoms("config_mismatch"), expected=symptoms, symptom=set())
+
+    def test_area_order_explains_no_inhibition_of_a_tie_breaker(self) -> None:
+        line = self.history.zones[0]
+        line.kind, line.terminals = 0, line.breakers
+        stage = SimpleNamespace(kind=BREAKER_FAILURE_KIND)
+        self.history.area_configs = [({"substations": [0, 1]},)]
+        self.assertTrue(Setting("area", 0).may_withhold_breaker(self.history, stage, 0))
+        self.history.area_configs = [({"substations": [0]},)]
+        self.assertFalse(Setting("area", 0).may_withhold_breaker(self.history, stage, 0))
 
     def test_backup_profile_kills_substations(self) -> None:
         targets = {event["target"] for seed in range(100)

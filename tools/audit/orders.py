@@ -39,10 +39,12 @@ class Setting(NamedTuple):
 
     def may_withhold_breaker(self, history: History, zone: Any, breaker: int) -> bool:
         """An area's order keeps another area's breaker-failure stage from the breakers of its buses and inner lines."""
-        areas = {area for other in history.zones if other.kind != BREAKER_FAILURE_KIND
-                 and any(item.terminal == breaker for item in other.breakers)
-                 for area in history.get_zone_areas(other.id)}
-        return self.is_area_wide() and zone.kind == BREAKER_FAILURE_KIND and self.target in areas
+        if not self.is_area_wide() or zone.kind != BREAKER_FAILURE_KIND:
+            return False
+        substations = {item.substation for other in history.zones if other.kind != BREAKER_FAILURE_KIND
+                       and any(item.terminal == breaker for item in other.breakers) for item in other.terminals}
+        return bool(substations) and any(substations <= set(config["substations"])
+                                         for config in history.area_configs[self.target])
 
 
 @dataclass
