@@ -47,14 +47,15 @@ struct ZonePredecessor {
 };
 BOOST_DESCRIBE_STRUCT(ZonePredecessor, (), (zone, generation))
 
-/// `breaker` has replaced the id `predecessor` of an earlier revision.
+/// `breaker` has replaced the id `predecessor` of an earlier revision. A breaker whose id has returned after it was
+/// replaced is in a new generation, and has the one before as a predecessor.
 struct BreakerPredecessor {
   TerminalId breaker{};
   TerminalId predecessor{};
-
-  bool operator==(const BreakerPredecessor&) const = default;
+  /// The last generation of `predecessor` that it replaced.
+  std::uint32_t generation = 0;
 };
-BOOST_DESCRIBE_STRUCT(BreakerPredecessor, (), (breaker, predecessor))
+BOOST_DESCRIBE_STRUCT(BreakerPredecessor, (), (breaker, predecessor, generation))
 
 /// The terminals around one node at which a line or transformer ends, and their breakers.
 struct ZoneEnd {

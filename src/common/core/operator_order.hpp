@@ -69,7 +69,7 @@ struct OperatorOrder {
   std::uint32_t revision = 0;
   /// If sets_ownership() holds, and in a rollout's copy of a block: the zone's ZoneConfig::ownership_id, or 0.
   std::uint32_t ownership_id = 0;
-  /// In a zone's block, shadow mode or their reversal: its ZoneConfig::generation, or 0. Each is a setting of its own.
+  /// In a block, a shadow mode or their reversal: the generation of its zone or breaker. Each is a setting of its own.
   std::uint32_t zone_generation = 0;
 
   bool operator==(const OperatorOrder&) const = default;

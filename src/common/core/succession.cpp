@@ -20,8 +20,17 @@ bool continues_zone(const ZoneConfig& zone, ZoneId id, std::uint32_t generation)
          });
 }
 
-bool continues_breaker(const ZoneConfig& zone, TerminalId breaker, TerminalId id) {
-  return breaker == id || std::ranges::count(zone.get_breaker_predecessors(), BreakerPredecessor{breaker, id}) > 0;
+bool continues_breaker(const ZoneConfig& zone, TerminalId breaker, TerminalId id, std::uint32_t generation) {
+  return breaker == id || std::ranges::any_of(zone.get_breaker_predecessors(), [&](const BreakerPredecessor& entry) {
+           return entry.breaker == breaker && entry.predecessor == id && generation <= entry.generation;
+         });
+}
+
+std::uint32_t get_breaker_generation(std::span<const BreakerPredecessor> entries, TerminalId breaker) {
+  const auto own_entry = std::ranges::find_if(entries, [&](const BreakerPredecessor& entry) {
+    return entry.breaker == breaker && entry.predecessor == breaker;
+  });
+  return own_entry == entries.end() ? 0 : own_entry->generation + 1;
 }
 
 std::vector<const ZoneConfig*> list_foreign_predecessors(const ZoneConfig& zone, const ZonesById& running) {

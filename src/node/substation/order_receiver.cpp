@@ -50,15 +50,17 @@ bool OrderReceiver::is_withheld_by_own_area(TerminalId breaker) const {
 }
 
 bool OrderReceiver::is_blocked(ZoneId zone, TerminalId breaker) const {
-  const OperatorOrder setting{.scope = OrderScope::breaker, .target = to_underlying(breaker)};
-  const OrderTable& own_table = get_own_replica().table;
-  if (const std::optional<Timestamp> blocked_at = own_table.find_block_time(setting.scope, setting.target)) {
-    const SignedOrder* order = replica_.table.find_setting_order(setting);
-    if (order == nullptr || order->order.issued_at <= *blocked_at) {
-      return true;
-    }
-  }
-  return is_withheld_by_own_area(breaker) || replica_.table.is_blocked(zone, breaker);
+  // A breaker's block binds the commands of every area, whichever of them stores it.
+  const auto has_latest_block = [&](const OrderReplica* replica) {
+    const std::optional<Timestamp> blocked_at =
+        replica->table.find_block_time(OrderScope::breaker, to_underlying(breaker));
+    return blocked_at && std::ranges::none_of(station_.order_replicas, [&](const OrderReplica* other) {
+             return other != replica && other->table.has_later_block_order(breaker, *blocked_at) &&
+                    !other->table.has_block(OrderScope::breaker, to_underlying(breaker));
+           });
+  };
+  return is_withheld_by_own_area(breaker) || replica_.table.is_blocked(zone, breaker) ||
+         std::ranges::any_of(station_.order_replicas, has_latest_block);
 }
 
 bool OrderReceiver::awaits_own_area() const {

@@ -25,7 +25,8 @@ std::vector<OperatorOrder> list_predecessor_orders(const ZoneConfig& zone, const
   }
   for (const BreakerPredecessor& entry : zone.get_breaker_predecessors()) {
     if (order.scope == OrderScope::breaker && entry.breaker == TerminalId{order.target}) {
-      orders.push_back({.scope = order.scope, .target = to_underlying(entry.predecessor)});
+      orders.push_back(
+          {.scope = order.scope, .target = to_underlying(entry.predecessor), .zone_generation = entry.generation});
     }
   }
   return orders;

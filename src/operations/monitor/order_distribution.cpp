@@ -289,7 +289,7 @@ class OrderDistribution {
       }
       for (const auto& [terminal, name] : zone.terminal_names.value_or(std::vector<TerminalName>())) {
         if (std::ranges::count(zone.breakers, terminal, &ZoneTerminal::terminal) > 0) {
-          names.emplace(name, continues_breaker(zone, terminal, target_.listed_name->terminal));
+          names.emplace(name, continues_breaker(zone, terminal, target_.listed_name->terminal, target_.generation));
         }
       }
     }

@@ -43,8 +43,9 @@ bool is_valid_setting(const OperatorOrder& order, AreaId area) {
 
 bool covers_breaker(const OperatorOrder& order, const ZoneConfig& zone, TerminalId breaker) {
   return order.scope == OrderScope::area ||
-         (order.scope == OrderScope::zone ? continues_zone(zone, ZoneId{order.target}, order.zone_generation)
-                                          : continues_breaker(zone, breaker, TerminalId{order.target}));
+         (order.scope == OrderScope::zone
+              ? continues_zone(zone, ZoneId{order.target}, order.zone_generation)
+              : continues_breaker(zone, breaker, TerminalId{order.target}, order.zone_generation));
 }
 
 bool covers_zone(const OperatorOrder& order, const ZoneConfig& zone) {
@@ -303,6 +304,13 @@ std::optional<Timestamp> OrderTable::find_block_time(OrderScope scope, std::uint
     }
   }
   return time;
+}
+
+bool OrderTable::has_later_block_order(TerminalId breaker, Timestamp time) const {
+  const std::uint64_t key = get_setting_key({.scope = OrderScope::breaker, .target = to_underlying(breaker)});
+  return std::ranges::any_of(settings_, [&](const Setting& setting) {
+    return setting.key == key && setting.latest.signed_order.order.issued_at > time;
+  });
 }
 
 std::optional<Alarm> OrderTable::find_zone_inhibition(ZoneId zone) const {

@@ -105,6 +105,8 @@ class OrderTable {
   bool has_block(OrderScope scope, std::uint32_t target) const { return find_block_time(scope, target).has_value(); }
   /// Returns the time of the latest block in force of `target` or of one of its predecessors.
   std::optional<Timestamp> find_block_time(OrderScope scope, std::uint32_t target) const;
+  /// Returns whether a `block` or `unblock` of `breaker`, in any generation, was issued after `time`.
+  bool has_later_block_order(TerminalId breaker, Timestamp time) const;
   bool has_inhibition() const { return is_shadow_mode_ || !blocks_.empty() || !zone_inhibitions_.empty(); }
   /// Returns Alarm::rollout_awaits_files if the ownership id of `zone` is released, Alarm::rollout_awaits_commit if it
   /// needs an `adopt` and has none, Alarm::shadow_mode if the zone has a shadow mode of its own, or nullopt.

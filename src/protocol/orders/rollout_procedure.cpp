@@ -350,7 +350,10 @@ void RolloutProcedure::add_setting_orders(const MovedZone& zone, const ZoneConfi
     settings.push_back({{}, OrderAction::block, OrderScope::breaker, to_underlying(breaker.terminal)});
   }
   for (OperatorOrder& setting : settings) {
-    setting.zone_generation = setting.scope == OrderScope::zone ? config.generation.value_or(0) : 0;
+    setting.zone_generation =
+        setting.scope == OrderScope::zone
+            ? config.generation.value_or(0)
+            : get_breaker_generation(config.get_breaker_predecessors(), TerminalId{setting.target});
     const auto is_same_setting = [&](const OperatorOrder& order) { return have_same_setting(order, setting); };
     std::optional<OperatorOrder> source = find_inhibition(setting, zone, config, side);
     if (is_adopted_) {

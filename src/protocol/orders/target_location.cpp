@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/core/succession.hpp"
+
 namespace wabp {
 namespace {
 
@@ -58,8 +60,16 @@ std::optional<TargetLocation> find_target_location(const OperatorOrder& order, c
 }
 
 std::uint32_t get_target_generation(const OperatorOrder& order, const std::vector<ZoneConfig>& zones) {
-  const auto zone = std::ranges::find(zones, ZoneId{order.target}, &ZoneConfig::id);
-  return order.scope == OrderScope::zone && zone != zones.end() ? zone->generation.value_or(0) : 0;
+  std::uint32_t generation = 0;
+  for (const ZoneConfig& zone : zones) {
+    if (order.scope == OrderScope::breaker) {
+      generation =
+          std::max(generation, get_breaker_generation(zone.get_breaker_predecessors(), TerminalId{order.target}));
+    } else if (order.scope == OrderScope::zone && zone.id == ZoneId{order.target}) {
+      return zone.generation.value_or(0);
+    }
+  }
+  return generation;
 }
 
 bool targets_other_plant(const OperatorOrder& order, const std::vector<ZoneConfig>& zones) {

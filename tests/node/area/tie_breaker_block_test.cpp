@@ -2,7 +2,6 @@
 
 #include "node/area_harness/area_harness.hpp"
 #include "operations/admin/status_json.hpp"
-#include "support/expected_failure.hpp"
 
 namespace wabp {
 namespace {
@@ -69,8 +68,7 @@ TEST_F(TieBreakerBlockTest, BlockThatOnlyTheOwnerOfTheLineStoresStopsTheAreaOfTh
                                  [&](const auto& operation) { return operation.breaker == far_end.terminal; });
   };
   EXPECT_EQ(count_tie_breaker_trips(far_area), 0);
-  EXPECT_THAT(count_tie_breaker_trips(line.area),
-              has_known_bug("a tie breaker's block from 0.4.0 or 0.5.0 binds only the line's owner", 0, 1));
+  EXPECT_EQ(count_tie_breaker_trips(line.area), 0);
 }
 
 /// A revision has added the line, so only the far area has the blocks that its breaker got earlier.

@@ -4,7 +4,6 @@
 #include "planning/planner/revision_fixture.hpp"
 #include "protocol/orders/order_table.hpp"
 #include "protocol/orders/target_location.hpp"
-#include "support/expected_failure.hpp"
 #include "support/station_examples.hpp"
 
 namespace wabp {
@@ -151,12 +150,21 @@ TEST_F(Lineage, NewBreakerBlockBindsOnlyItsTargetAfterARepeatedConversion) {
   replace_text("lines.csv", "EAS230,FEN230", "EAS230,FEN_N1");
   replace_text("lines.csv", "DAL230B,FEN230", "DAL230B,FEN_N2");
   plan_grid();
-  EXPECT_THAT(list_bound_names(make_block(OrderScope::breaker, "Q2")), UnorderedElementsAre("Q2"));
-  run_planner({get_path("original_grid")});
-  plan_grid();
-  EXPECT_THAT(list_bound_names(make_block(OrderScope::breaker, "Q2")),
-              has_known_bug("a repeated conversion shares breaker blocks", UnorderedElementsAre("Q2"),
-                            UnorderedElementsAre("Q1", "Q2", "Q3")));
+  const OperatorOrder first_block = make_block(OrderScope::breaker, "Q2");
+  EXPECT_THAT(list_bound_names(first_block), UnorderedElementsAre("Q2"));
+  for (int repetition = 0; repetition < 2; ++repetition) {
+    run_planner({get_path("original_grid")});
+    const std::vector<std::string> line_breakers = list_bound_names(first_block);
+    ASSERT_EQ(line_breakers.size(), 2);
+    for (const std::string& name : line_breakers) {
+      EXPECT_THAT(list_bound_names(make_block(OrderScope::breaker, name)), UnorderedElementsAre(name));
+    }
+    const OperatorOrder line_block = make_block(OrderScope::breaker, line_breakers.front());
+    plan_grid();
+    EXPECT_THAT(list_bound_names(make_block(OrderScope::breaker, "Q2")), UnorderedElementsAre("Q2"));
+    EXPECT_THAT(list_bound_names(first_block), testing::Contains("Q2"));
+    EXPECT_THAT(list_bound_names(line_block), testing::AllOf(testing::Contains("Q2"), testing::SizeIs(2)));
+  }
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 #include <set>
 #include <utility>
 
+#include "common/core/succession.hpp"
 #include "planning/planner/terminal_builder.hpp"
 
 namespace wabp {
@@ -233,25 +234,35 @@ class SuccessorSearch {
   const PlantIndex& revised_;
 };
 
-void record_breaker_predecessors(const SuccessorPairs<TerminalId>& pairs, IdRegistry& registry) {
+void record_breaker_predecessors(const SuccessorPairs<TerminalId>& pairs, const PlantIndex& revised,
+                                 IdRegistry& registry) {
   const auto old_entries = registry.breaker_predecessors.value_or(std::vector<BreakerPredecessor>());
-  // By the breaker.
-  std::set<std::pair<TerminalId, TerminalId>> entries;
+  // By the breaker and its predecessor.
+  std::map<std::pair<TerminalId, TerminalId>, std::uint32_t> generations;
+  const auto add_entry = [&](TerminalId breaker, TerminalId predecessor, std::uint32_t generation) {
+    std::uint32_t& last_generation = generations[{breaker, predecessor}];
+    last_generation = std::max(last_generation, generation);
+  };
   for (const BreakerPredecessor& entry : old_entries) {
-    entries.emplace(entry.breaker, entry.predecessor);
+    add_entry(entry.breaker, entry.predecessor, entry.generation);
   }
   for (const auto& [old_id, id] : pairs) {
-    entries.emplace(id, old_id);
-    for (auto entry = std::ranges::lower_bound(old_entries, old_id, {}, &BreakerPredecessor::breaker);
-         entry != old_entries.end() && entry->breaker == old_id; ++entry) {
-      entries.emplace(id, entry->predecessor);
+    const std::span inherited(std::ranges::lower_bound(old_entries, old_id, {}, &BreakerPredecessor::breaker),
+                              std::ranges::upper_bound(old_entries, old_id, {}, &BreakerPredecessor::breaker));
+    add_entry(id, old_id, get_breaker_generation(inherited, old_id));
+    for (const BreakerPredecessor& entry : inherited) {
+      add_entry(id, entry.predecessor, entry.generation);
+    }
+  }
+  // A new generation separates the later orders on a returned id from those that bind its successors.
+  for (const auto& [ids, generation] : std::map(generations)) {
+    if (revised.breakers.contains(ids.second)) {
+      add_entry(ids.second, ids.second, generation);
     }
   }
   registry.breaker_predecessors.reset();
-  for (const auto& [id, old_id] : entries) {
-    if (id != old_id) {
-      get_or_create(registry.breaker_predecessors).push_back({id, old_id});
-    }
+  for (const auto& [ids, generation] : generations) {
+    get_or_create(registry.breaker_predecessors).push_back({ids.first, ids.second, generation});
   }
 }
 
@@ -323,7 +334,7 @@ void record_predecessors(const Plan& previous, Plan& plan) {
   const PlantIndex previous_plant = index_previous_plant(previous, plan);
   const PlantIndex revised_plant(plan);
   const SuccessorSearch search(previous_plant, revised_plant);
-  record_breaker_predecessors(search.breaker_pairs, plan.registry);
+  record_breaker_predecessors(search.breaker_pairs, revised_plant, plan.registry);
   record_zone_predecessors(search.zone_pairs, previous_plant, revised_plant, plan.registry);
 }
 
