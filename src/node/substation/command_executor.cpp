@@ -276,7 +276,8 @@ bool CommandExecutor::execute_decision(const ProvenDecision& content, CommandEnt
     entry.verdict = *error;
     return false;
   }
-  if (!station_.interlock.permits_trip(window, settings, entry.evidence, station_.history, station_.far_ends)) {
+  if (!station_.interlock.permits_trip(window, settings, entry.evidence, station_.history, station_.far_ends,
+                                       as_span(content.remote_blocks))) {
     entry.verdict = Verdict::not_persistent;
     return true;
   }
