@@ -276,8 +276,7 @@ bool CommandExecutor::execute_decision(const ProvenDecision& content, CommandEnt
     entry.verdict = *error;
     return false;
   }
-  if (!station_.interlock.permits_trip(window, settings, entry.evidence, station_.history, station_.far_ends,
-                                       as_span(content.remote_blocks))) {
+  if (!station_.interlock.permits_trip(window, settings, entry.evidence, station_.history, station_.far_ends)) {
     entry.verdict = Verdict::not_persistent;
     return true;
   }

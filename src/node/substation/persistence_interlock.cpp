@@ -25,35 +25,6 @@ std::size_t get_history_slot(Tick tick) {
   return static_cast<std::size_t>(tick.time_since_epoch().count()) % kHistoryTickCount;
 }
 
-/// The records of a command's block. A periodic frame's block continues for up to 15 ticks after the evidence.
-class CommandRecords {
- public:
-  /// Holds no record if `remote_blocks` has none of `terminal` after `evidence_tick`.
-  CommandRecords(std::span<const RecordBlock> remote_blocks, TerminalId terminal, Tick evidence_tick) {
-    const auto block = std::ranges::find(remote_blocks, terminal, &RecordBlock::terminal);
-    if (block == remote_blocks.end() || block->tick_offset <= 0 || block->tick_count > kMaxBlockTickCount) {
-      return;
-    }
-    first_tick_ = block->get_first_tick(evidence_tick);
-    StaticVector<TerminalRecord*, kMaxBlockTickCount> destinations;
-    while (records_.size() < block->tick_count) {
-      destinations.push_back(&records_.emplace_back());
-    }
-    if (!decode_block(*block, as_span(destinations))) {
-      records_.clear();
-    }
-  }
-
-  const TerminalRecord* find_record(Tick tick) const {
-    const auto index = (tick - first_tick_).count();
-    return index >= 0 && index < std::ssize(records_) ? &records_[static_cast<std::size_t>(index)] : nullptr;
-  }
-
- private:
-  Tick first_tick_;
-  StaticVector<TerminalRecord, kMaxBlockTickCount> records_;
-};
-
 }  // namespace
 
 PersistenceInterlock::PersistenceInterlock(const SubstationConfig& config) {
@@ -163,21 +134,14 @@ int PersistenceInterlock::count_active_ticks(const Zone& zone, std::size_t phase
 
 bool PersistenceInterlock::has_branch_differential_persisted(const Zone& zone, const ZoneSettings& settings,
                                                              const Evidence& evidence, const RecordHistory& history,
-                                                             const FarEndExchange& far_ends,
-                                                             std::span<const RecordBlock> remote_blocks) const {
-  StaticVector<CommandRecords, kMaxBranchTerminals> command_records;
-  for (const Member& member : zone.members) {
-    command_records.emplace_back(member.terminal_index ? std::span<const RecordBlock>{} : remote_blocks,
-                                 member.terminal, evidence.tick);
-  }
+                                                             const FarEndExchange& far_ends) const {
   using Records = StaticVector<const TerminalRecord*, kMaxZoneTerminals>;
   const auto find_records = [&](Tick tick) {
     const std::span<const TerminalRecord> local_records = history.find_records(tick);
     Records records;
     for (const Member& member : local_records.empty() ? std::span<const Member>{} : zone.members) {
-      const TerminalRecord* record =
-          member.terminal_index ? &local_records[*member.terminal_index] : far_ends.find_record(member.terminal, tick);
-      records.push_back(record != nullptr ? record : command_records[records.size()].find_record(tick));
+      records.push_back(member.terminal_index ? &local_records[*member.terminal_index]
+                                              : far_ends.find_record(member.terminal, tick));
     }
     return std::ranges::count(as_span(records), nullptr) == 0 ? records : Records{};
   };
@@ -199,8 +163,7 @@ bool PersistenceInterlock::has_branch_differential_persisted(const Zone& zone, c
 }
 
 bool PersistenceInterlock::permits_trip(const Window& window, const ZoneSettings& settings, const Evidence& evidence,
-                                        const RecordHistory& history, const FarEndExchange& far_ends,
-                                        std::span<const RecordBlock> remote_blocks) const {
+                                        const RecordHistory& history, const FarEndExchange& far_ends) const {
   const auto zone = std::ranges::find(zones_, window.zone, &Zone::id);
   // The timer of a breaker failure or a dead station has outlasted any pulse.
   if (zone == zones_.end()) {
@@ -208,7 +171,7 @@ bool PersistenceInterlock::permits_trip(const Window& window, const ZoneSettings
   }
   if (zone->samples.empty()) {
     return is_differential_persistent(settings, evidence) ||
-           has_branch_differential_persisted(*zone, settings, evidence, history, far_ends, remote_blocks);
+           has_branch_differential_persisted(*zone, settings, evidence, history, far_ends);
   }
   return std::ranges::any_of(std::array<std::size_t, kPhaseCount>{0, 1, 2}, [&](std::size_t phase) {
     return count_active_ticks(*zone, phase, window.start) >= kPersistenceTickCount;

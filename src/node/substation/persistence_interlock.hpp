@@ -23,11 +23,8 @@ class PersistenceInterlock {
   /// Takes each tick's `measurement`, after `monitor` has turned it into `records`.
   void add_tick(const Measurement& measurement, std::span<const TerminalRecord> records, const StationMonitor& monitor);
   /// Returns whether the breakers may trip for `window`, whose decision rests on `settings` and `evidence`.
-  /// `remote_blocks` are those of the command, and the first one of each terminal must have been verified. Their later
-  /// records complete those of `far_ends`.
   bool permits_trip(const Window& window, const ZoneSettings& settings, const Evidence& evidence,
-                    const RecordHistory& history, const FarEndExchange& far_ends,
-                    std::span<const RecordBlock> remote_blocks = {}) const;
+                    const RecordHistory& history, const FarEndExchange& far_ends) const;
   Tick get_last_tick() const { return last_tick_; }
 
  private:
@@ -68,8 +65,7 @@ class PersistenceInterlock {
                                    std::span<const TerminalRecord> records, const StationMonitor& monitor);
   int count_active_ticks(const Zone& zone, std::size_t phase, Tick window_start) const;
   bool has_branch_differential_persisted(const Zone& zone, const ZoneSettings& settings, const Evidence& evidence,
-                                         const RecordHistory& history, const FarEndExchange& far_ends,
-                                         std::span<const RecordBlock> remote_blocks) const;
+                                         const RecordHistory& history, const FarEndExchange& far_ends) const;
 
   /// Without the breaker-failure zones.
   std::vector<Zone> zones_;
