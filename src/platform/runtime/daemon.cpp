@@ -3,9 +3,6 @@
 #include <spdlog/spdlog.h>
 #include <CLI/CLI.hpp>
 #include <csignal>
-#include <thread>
-
-#include "platform/runtime/trial.hpp"
 
 #include "common/core/errors.hpp"
 #include "common/core/invariant.hpp"
@@ -120,25 +117,6 @@ void run_node(Node& node, UdpTransport& transport, std::vector<std::shared_ptr<P
   configure_decision_thread(config);
   callbacks.on_start();
   release_parent();
-  if (prefers_busy_polling && can_busy_poll && !is_busy_polling && !config.cpu_index) {
-    trial::is_enabled = true;
-    const auto finish_iteration = [&] {
-      callbacks.on_iteration();
-      return is_stop_requested() || callbacks.is_finished();
-    };
-    const std::jthread writer([] {
-      while (!is_stop_requested()) {
-        std::this_thread::sleep_for(250ms);
-        trial::statistics.write_file("master");
-      }
-    });
-    const std::jthread follower([&] {
-      minimize_timer_slack();
-      loop.run_redundantly(false, finish_iteration);
-    });
-    loop.run_redundantly(true, finish_iteration);
-    return;
-  }
   while (!is_stop_requested() && !callbacks.is_finished()) {
     loop.run_iteration();
     callbacks.on_iteration();

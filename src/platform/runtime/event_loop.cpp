@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "platform/runtime/trial.hpp"
-
 namespace wabp {
 namespace {
 
@@ -36,58 +34,6 @@ void EventLoop::run_iteration() {
   process_pollables();
   const ClockReading clock = clock_.read_clock();
   node_.on_timer(clock, std::min(drained_until, clock.time));
-}
-
-void EventLoop::run_redundantly(bool is_leader, const std::function<bool()>& finish_iteration) {
-  std::vector<pollfd> descriptors;
-  for (const pollfd& entry : descriptors_) {
-    descriptors.push_back({entry.fd, POLLIN, 0});
-  }
-  const auto poll_input = [&](Duration timeout) {
-    wait_for_events(descriptors, timeout);
-    return std::ranges::any_of(descriptors, &pollfd::revents);
-  };
-  std::uint64_t overdue_count = 0;
-  while (!is_finished_) {
-    Timestamp now = read_system_time();
-    trial::apply_slice(now);
-    const unsigned variant = trial::get_variant(now) & 3;
-    if (!is_leader) {
-      wait_for_events({}, (variant & 1) != 0 ? Duration{200us} : trial::get_slice_end(now) - now);
-      std::uint64_t count = wait_count_;
-      if ((variant & 1) == 0 || count % 2 == 0 || (read_system_time() < wake_at_.load() && !poll_input({})) ||
-          std::exchange(overdue_count, count) != count || !wait_count_.compare_exchange_strong(count, count + 1)) {
-        continue;
-      }
-      is_leader = true;
-    } else if (!has_backlog_ && variant != 2) {
-      Timestamp deadline = node_.get_next_deadline();
-      for (const auto& pollable : pollables_) {
-        deadline = std::min(deadline, pollable->get_next_deadline());
-      }
-      deadline = std::clamp(deadline, now, now + kMaxSleep);
-      wake_at_ = deadline;
-      std::uint64_t count = ++wait_count_;
-      if (variant == 3) {
-        while (!poll_input({}) && wait_count_ == count && read_system_time() < deadline) {
-        }
-      } else {
-        poll_input(deadline - now);
-      }
-      if (!wait_count_.compare_exchange_strong(count, count + 1)) {
-        is_leader = false;
-        continue;
-      }
-    }
-    if (has_pollable_descriptor_) {
-      wait_for_events(descriptors_, Duration{});
-    }
-    const Timestamp drained_until = deliver_datagrams();
-    process_pollables();
-    const ClockReading clock = clock_.read_clock();
-    node_.on_timer(clock, std::min(drained_until, clock.time));
-    is_finished_ = finish_iteration();
-  }
 }
 
 std::optional<Timestamp> EventLoop::wait_for_work() {
@@ -139,9 +85,6 @@ Timestamp EventLoop::deliver_datagrams() {
   for (; input != nullptr; input = find_oldest_input()) {
     const ReceivedDatagram& datagram = input->pending.front();
     input->pending = input->pending.subspan(1);
-    if (trial::is_enabled) {
-      trial::statistics.add_sample(datagram.received_at, read_system_time() - datagram.received_at);
-    }
     node_.on_datagram(datagram.bytes, datagram.received_at, clock, input - inputs_.data());
     has_backlog_ = input->pending.empty() && input->may_have_more;
     if (has_backlog_) {

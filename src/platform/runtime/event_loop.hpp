@@ -1,7 +1,5 @@
 #pragma once
 
-#include <atomic>
-#include <functional>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -22,8 +20,6 @@ class EventLoop {
 
   /// Waits for input or the next deadline, then processes one batch of datagrams and the timers.
   void run_iteration();
-  /// Two threads call this. One leads, and the other takes over when the leader's wake-up is overdue.
-  void run_redundantly(bool is_leader, const std::function<bool()>& finish_iteration);
 
  private:
   struct Input {
@@ -53,10 +49,6 @@ class EventLoop {
   bool has_pollable_descriptor_ = false;
   bool has_backlog_ = true;
   SystemClock clock_;
-  /// Odd while the leader waits.
-  std::atomic<std::uint64_t> wait_count_{0};
-  std::atomic<Timestamp> wake_at_{};
-  std::atomic<bool> is_finished_{false};
 };
 
 }  // namespace wabp

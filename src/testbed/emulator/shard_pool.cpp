@@ -3,7 +3,7 @@
 #include <set>
 #include <thread>
 
-#include "platform/runtime/trial.hpp"
+#include "platform/runtime/clock.hpp"
 
 namespace wabp {
 namespace {
@@ -35,7 +35,6 @@ TrafficRecord ShardPool::run_until_stopped(std::size_t thread_count,
                                            const std::function<void(std::size_t)>& configure_thread) {
   std::vector<Worker> workers(thread_count);
   std::vector<std::jthread> threads;
-  trial::is_enabled = thread_count == 3 && shards_.size() == 1;
   for (std::size_t index = 0; index < thread_count; ++index) {
     Worker& worker = workers[index];
     for (EmulatorShard& shard : shards_) {
@@ -46,16 +45,12 @@ TrafficRecord ShardPool::run_until_stopped(std::size_t thread_count,
       }
     }
     worker.next_backup_check = worker.backup_shards.empty() ? kNever : Timestamp{};
-    worker.index = index;
     threads.emplace_back([&, index] {
       configure_thread(index);
       run_worker(workers[index]);
     });
   }
   threads.clear();
-  if (trial::is_enabled) {
-    trial::statistics.write_file("emulator");
-  }
 
   EmulatorSummary summary;
   for (const Worker& worker : workers) {
@@ -85,20 +80,12 @@ void ShardPool::run_worker(Worker& worker) {
       is_starting = false;
       worker.log = {};
     }
-    const unsigned variant = trial::is_enabled ? trial::get_variant(woke_at) >> 2 & 3 : 0;
-    if (trial::is_enabled) {
-      trial::apply_slice(woke_at);
-      if (worker.index > variant % 3) {
-        wait_for_events({}, std::min(trial::get_slice_end(woke_at), stop_at_.load()) - woke_at);
-        continue;
-      }
-    }
     bool has_backlog = true;
     for (Timestamp now = woke_at; has_backlog && now < woke_at + kCheckInterval; now = read_system_time()) {
       has_backlog = serve_shards(worker, woke_at, now);
     }
     exchange_messages(worker, false);
-    wait_for_work(worker, woke_at, has_backlog || variant == 3);
+    wait_for_work(worker, woke_at, has_backlog);
     exchange_messages(worker, worker.descriptors.front().revents != 0);
   }
 }

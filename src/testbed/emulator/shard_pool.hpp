@@ -23,7 +23,6 @@ class ShardPool {
     std::vector<EmulatorShard*> primary_shards;
     std::vector<EmulatorShard*> backup_shards;
     Timestamp next_backup_check = kNever;
-    std::size_t index = 0;
     DeliveryLog log;
     std::vector<EmulatorReport> reports;
     std::vector<pollfd> descriptors;

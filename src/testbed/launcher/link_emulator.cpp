@@ -1,7 +1,6 @@
 #include "testbed/launcher/link_emulator.hpp"
 
 #include <fmt/core.h>
-#include <fstream>
 
 #include "platform/runtime/clock.hpp"
 #include "testbed/emulator/delay_line.hpp"
@@ -168,14 +167,6 @@ std::optional<std::string> LinkEmulator::wait_for_shards(HostRecord& host) {
   const LatenessSummary& lateness = host.lateness.emplace_back(total_.lateness.make_summary("link emulator"));
   std::ranges::copy(total_.lateness.stalls, std::back_inserter(host.stalls));
   host.measurements.push_back({"link_emulator_overflow_count", static_cast<double>(total_.overflow_count)});
-  for (const std::string kind : {"master", "emulator"}) {
-    std::ifstream file("/dev/shm/wabp-trial-" + kind);
-    std::string name;
-    for (double value = 0; file >> name >> value;) {
-      host.measurements.push_back({name, value});
-    }
-    std::remove(("/dev/shm/wabp-trial-" + kind).c_str());
-  }
   total_.wake_lateness.add_measurements("emulator_thread", host);
   if (lateness.p50 <= kMaxMedianLateness &&
       total_.overflow_count <= lateness.sample_count / kDatagramsPerToleratedOverflow) {

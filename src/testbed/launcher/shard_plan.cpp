@@ -101,10 +101,6 @@ std::vector<PoolPlan> plan_pools(const Plan& plan, const std::vector<NodeId>& no
       } else {
         pools.push_back(
             {{shard}, {scheduler.assign_process(kEmulatorProcess, find_authority_area(plan, shard.sources.front()))}});
-        if (nodes.size() == 1 && get_node(plan, nodes.front()).is_master &&
-            pools.back().threads.front().realtime_priority == 0 && get_cpu_affinity().size() >= 4) {
-          pools.back().threads.resize(3);
-        }
       }
     }
   }
