@@ -82,7 +82,8 @@ class MissAnalysis {
     return fault_.refusal_reason == RefusalReason::config_mismatch ? MissStage::substation : MissStage::frames;
   }
 
-  /// Returns a necessary substation that did not trip, or else the last one that did.
+  /// Returns a necessary substation that did not trip, or else the last one that did. One whose interlock withheld the
+  /// trip comes after the others that did not trip: a stalled end misses its command, and also sends no records.
   NodeId select_last_substation(const WindowHistory& history) const {
     const auto get_trip_time = [&](const ZoneTerminal& breaker) {
       if (std::ranges::count(demand_.necessary_breakers, breaker.terminal) == 0) {
@@ -91,7 +92,13 @@ class MissAnalysis {
       const CommandResult* execution = history.find_execution(breaker.substation);
       return execution != nullptr && execution->result.verdict == Verdict::executed ? execution->true_time : kNever;
     };
-    return std::ranges::max(analysis_.get_zone(demand_.zone).breakers, {}, get_trip_time).substation;
+    const auto get_rank = [&](const ZoneTerminal& breaker) {
+      const bool is_withheld = std::ranges::any_of(history.rejections, [&](const CommandResult& rejection) {
+        return rejection.result.substation == breaker.substation && rejection.result.verdict == Verdict::not_persistent;
+      });
+      return std::pair(get_trip_time(breaker), !is_withheld);
+    };
+    return std::ranges::max(analysis_.get_zone(demand_.zone).breakers, {}, get_rank).substation;
   }
 
   /// Returns the time from the last required frame to the deadline, in true time.
@@ -196,8 +203,10 @@ class MissAnalysis {
       times[is_feed_stalled() ? MissStage::testbed : MissStage::frames] = budget.from - demand_.span.from;
     }
     const TimeSpan last_hop{due_at, std::max(due_at, answer ? answer->true_time : budget.until)};
-    const Duration stall_time =
-        std::max(measure_stall_time(command.master, last_hop), measure_stall_time(command.substation, last_hop));
+    // Only with DelayMode::total does a command pass an emulator process on a host other than the master's.
+    const bool has_delay_line = analysis_.description.delay_mode == DelayMode::total;
+    const Duration stall_time = std::max(measure_stall_time(command.master, last_hop),
+                                         has_delay_line ? measure_stall_time(command.substation, last_hop) : 0ns);
     times[MissStage::testbed] += stall_time;
     times[select_last_stage(command, last_hop, answer.has_value())] += last_hop.until - last_hop.from - stall_time;
     return times;

@@ -118,6 +118,28 @@ TEST_F(MissStageTest, RealNetworkBetweenMachines) {
   expect_stage(MissStage::network);
 }
 
+TEST_F(MissStageTest, InterlockWithholdsTheOnlyMissingTrip) {
+  add_trip({.targets = {kWest}, .verdict = Verdict::not_persistent});
+  add_trip({.targets = {kMiddle}});
+  record.hosts.push_back({.name = "other"});
+  expect_stage(MissStage::substation);
+}
+
+TEST_F(MissStageTest, LateCommandOfOneEndOutranksTheInterlockOfTheOther) {
+  add_trip({.targets = {kWest}, .verdict = Verdict::not_persistent});
+  add_trip({.targets = {kMiddle}, .command_delay = 16ms, .verdict = Verdict::past_deadline});
+  expect_stage(MissStage::network);
+}
+
+TEST_F(MissStageTest, StallOnTheHostOfTheSubstationsDelaysOnlyItsDelayLine) {
+  add_trip_judged_after(14ms);
+  std::erase_if(record.hosts[0].nodes, [](NodeId node) { return node == kWest || node == kMiddle; });
+  record.hosts.push_back({.name = "other", .nodes = {kWest, kMiddle}, .stalls = {{kEvidenceTime + kPathDelay, 13ms}}});
+  expect_stage(MissStage::network);
+  record.description->delay_mode = DelayMode::total;
+  expect_stage(MissStage::testbed);
+}
+
 TEST_F(MissStageTest, StalledEmulator) {
   add_trip_judged_after(14ms);
   record.hosts[0].stalls = {{kEvidenceTime + kPathDelay, 13ms}};
