@@ -14,3 +14,5 @@ The status lists the block and the substation raises `operator_block`, but the b
 **Cost.** A command does not wait for the tables of third areas. So a substation that starts with an empty disk lacks such a block until a master of the line's owner has answered. Giving the block again stores it in both areas.
 
 **Test.** `TieBreakerBlockTest.BlockThatOnlyTheOwnerOfTheLineStoresStopsTheAreaOfTheBus`.
+
+The first version of the fix made the bus read `orders_unknown`, because a master takes a block that it lacks for a difference between the tables. A dry run now reports another area's block as an inhibition: `TieBreakerBlockTest.BlockThatOnlyTheOtherAreaStoresReadsAsAnInhibition`.

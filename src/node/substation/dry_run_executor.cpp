@@ -94,6 +94,11 @@ DryRunVerdict DryRunExecutor::judge_zone(const LocalZone& zone, const DryRun& ru
       })) {
     return {order_receiver_.is_own_area_in_shadow_mode() ? Verdict::shadow : Verdict::partly_blocked};
   }
+  if (std::ranges::any_of(zone.config->breakers, [&](const ZoneTerminal& breaker) {
+        return breaker.substation == station_.config.id && order_receiver_.is_blocked_by_other_area(breaker.terminal);
+      })) {
+    return {Verdict::partly_blocked};
+  }
   const bool is_blocked = std::ranges::any_of(zone.config->breakers, [&](const ZoneTerminal& breaker) {
     return breaker.substation == station_.config.id && order_receiver_.is_blocked(zone.config->id, breaker.terminal);
   });

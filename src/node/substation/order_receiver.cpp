@@ -49,8 +49,7 @@ bool OrderReceiver::is_withheld_by_own_area(TerminalId breaker) const {
          (is_own_area_in_shadow_mode() || get_own_replica().table.has_block(OrderScope::area, 0));
 }
 
-bool OrderReceiver::is_blocked(ZoneId zone, TerminalId breaker) const {
-  // A breaker's block binds the commands of every area, whichever of them stores it.
+bool OrderReceiver::is_blocked_by_other_area(TerminalId breaker) const {
   const auto has_latest_block = [&](const OrderReplica* replica) {
     const std::optional<Timestamp> blocked_at =
         replica->table.find_block_time(OrderScope::breaker, to_underlying(breaker));
@@ -59,8 +58,13 @@ bool OrderReceiver::is_blocked(ZoneId zone, TerminalId breaker) const {
                     !other->table.has_block(OrderScope::breaker, to_underlying(breaker));
            });
   };
-  return is_withheld_by_own_area(breaker) || replica_.table.is_blocked(zone, breaker) ||
+  return !replica_.table.has_block(OrderScope::breaker, to_underlying(breaker)) &&
          std::ranges::any_of(station_.order_replicas, has_latest_block);
+}
+
+bool OrderReceiver::is_blocked(ZoneId zone, TerminalId breaker) const {
+  return replica_.table.is_blocked(zone, breaker) || is_withheld_by_own_area(breaker) ||
+         is_blocked_by_other_area(breaker);
 }
 
 bool OrderReceiver::awaits_own_area() const {

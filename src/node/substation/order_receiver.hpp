@@ -27,9 +27,10 @@ class OrderReceiver {
   void set_recovered(bool value) { replica_.has_recovered = value && !awaits_own_area(); }
   /// Returns whether the orders that bind `zone` are known: this area's and, for an inner breaker, the own area's.
   bool knows_orders(const ZoneConfig& zone) const;
-  /// Also true if the substation's own area has a block of `breaker`, unless this area has a later unblock, and if
-  /// is_withheld_by_own_area() holds.
+  /// Also true if is_blocked_by_other_area() or is_withheld_by_own_area() holds.
   bool is_blocked(ZoneId zone, TerminalId breaker) const;
+  /// Returns whether only other areas store a block of `breaker`, and no area has a later unblock.
+  bool is_blocked_by_other_area(TerminalId breaker) const;
   /// Returns whether `breaker` is an inner one, and the substation's own area is blocked or in shadow mode.
   bool is_withheld_by_own_area(TerminalId breaker) const;
   bool is_own_area_in_shadow_mode() const { return get_own_replica().table.is_shadow_mode(); }

@@ -71,6 +71,19 @@ TEST_F(TieBreakerBlockTest, BlockThatOnlyTheOwnerOfTheLineStoresStopsTheAreaOfTh
   EXPECT_EQ(count_tie_breaker_trips(line.area), 0);
 }
 
+TEST_F(TieBreakerBlockTest, BlockThatOnlyTheOtherAreaStoresReadsAsAnInhibition) {
+  run_for(1500ms);
+  apply_order(line.area, OrderAction::block);
+  run_for(5s);
+  const NodeId master = get_area(plan, far_area).masters[0];
+  const auto zones = find_unprotected_zones(get_host(master).master_config, get_status(master));
+  ASSERT_FALSE(zones.empty());
+  for (const UnprotectedZone& zone : zones) {
+    EXPECT_EQ(zone.inhibition, Alarm::operator_block) << zone.zone->name;
+    EXPECT_EQ(zone.health, "healthy") << zone.zone->name;
+  }
+}
+
 /// A revision has added the line, so only the far area has the blocks that its breaker got earlier.
 class GainedBreakerTest : public TieBreakerBlockTest {
  protected:
