@@ -82,8 +82,11 @@ void add_order_before_failover(ScenarioBuilder& builder, int at_ms, int /*substa
     builder.add_event(at_ms, "cut", toml::table{{"target", "standby"}, {"duration_ms", failure_ms - at_ms}});
   }
   add_kill(builder, failure_ms, "holder");
-  add_restart(builder, failure_ms + builder.draw_integer(0, 60), terminal, draw_disk(builder));
-  add_restart(builder, builder.draw_choice({failure_ms + 70, fault_ms + 100}), "killed", draw_disk(builder));
+  // Compilers evaluate arguments in different orders, so each call has at most one draw.
+  const int terminal_restart_ms = failure_ms + builder.draw_integer(0, 60);
+  add_restart(builder, terminal_restart_ms, terminal, draw_disk(builder));
+  const int holder_restart_ms = builder.draw_choice({failure_ms + 70, fault_ms + 100});
+  add_restart(builder, holder_restart_ms, "killed", draw_disk(builder));
 }
 
 /// The substations cannot sync the order, and then the whole area loses power. The masters may lose their disks.

@@ -1,11 +1,11 @@
-#include "testbed/campaign/campaign_scenarios.hpp"
 #include "testbed/simulation/simulated_run.hpp"
 
 namespace wabp {
 namespace {
 
 TEST(OverlappingFaults, StuckBusBreakerIsReported) {
-  const Scenario scenario = parse_scenario(generate_mixed_scenario(15000138, {}), "mixed.toml");
+  const Scenario scenario = read_scenario(
+      WABP_SOURCE_DIRECTORY "/tests/testbed/simulation/regressions/stuck_bus_breaker_in_overlapping_faults.toml");
   const Report report = check_run(simulate_scenario(scenario, make_plan(scenario)).record);
   EXPECT_THAT(report.violations, testing::IsEmpty());
 }
