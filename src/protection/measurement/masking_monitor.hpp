@@ -22,6 +22,8 @@ class MaskingMonitor {
 
   std::array<LoopVoltages, kMaxCheckpoints> checkpoint_voltages_{};
   Tick undervoltage_since_ = Tick::max();
+  /// The latest tick at which the terminal's current differed from its reference.
+  Tick last_change_tick_;
 };
 
 }  // namespace wabp

@@ -115,6 +115,23 @@ TEST_F(DecisionEngineTest, OwnRefusalStaysFinalWhileTheFaultIsMaskedForASecond) 
   EXPECT_THAT(decisions, IsEmpty());
 }
 
+TEST_F(DecisionEngineTest, OwnRefusalStaysFinalWhileTheFaultIsMaskedBehindAFailedVt) {
+  model.state.has_second_cores = true;
+  run_engine(300ms);
+  model.state.vt_gain = 0;
+  run_engine(300ms);
+  model.state.is_far_end_open = true;
+  run_engine(1200ms);
+  model.state.line_fault_pu = {5, 0, 0};
+  run_engine(100ms, 1);
+  ASSERT_TRUE(has_refusal(kLineZone));
+  apply_masked_fault();
+  model.advance_time(30ms);
+  run_engine(300ms);
+  unmask_fault();
+  EXPECT_THAT(decisions, IsEmpty());
+}
+
 TEST_F(DecisionEngineTest, TripsAFaultThatBeginsDuringAnUndervoltageAfterARefusal) {
   run_engine(10ms);
   model.state.external_fault_pu = {100, 0, 0};
