@@ -144,6 +144,9 @@ void BusMonitor::update_records(const Measurement& measurement, bool is_clock_go
     Terminal& terminal = terminals_[position];
     TerminalRecord& record = records[terminal.index];
     const ThreePhase& current = sample_.currents[position];
+    if (terminal.monitor.get_checkpoint_capacity() > get_checkpoint_count({})) {
+      references_.discard_cleared_currents(sample_, position);
+    }
     if (!record.checkpoints.empty() &&
         terminal.monitor.is_current_disturbed(subtract_phasors(current, newest.get_current(position)),
                                               get_max_magnitude(current))) {

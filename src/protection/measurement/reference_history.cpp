@@ -11,11 +11,16 @@ namespace {
 constexpr double kSteadySlipTolerance = 6.3e-5;
 constexpr double kMinTrackingVoltagePu = 0.5;
 constexpr double kMaxOpenCurrentPu = 0.05;
+/// The phasor of a current that reverses passes through 0 in fewer ticks.
+constexpr int kInterruptionTickCount = 4;
+/// Between two references. It is half the default pickup.
+constexpr double kMinFaultChangePu = 0.1;
 
 }  // namespace
 
 ReferenceHistory::ReferenceHistory(std::size_t sample_count, std::size_t terminal_count)
-    : samples_(sample_count, BusSample{.tick = Tick{-1s}, .currents = std::vector<ThreePhase>(terminal_count)}) {}
+    : samples_(sample_count, BusSample{.tick = Tick{-1s}, .currents = std::vector<ThreePhase>(terminal_count)}),
+      currentless_counts_(terminal_count) {}
 
 void ReferenceHistory::add_sample(const BusSample& sample) {
   const Tick newest_tick = samples_.front().tick;
@@ -38,6 +43,26 @@ void ReferenceHistory::discard_interrupted_currents() {
     for (std::size_t position = 0; position < newest.currents.size(); ++position) {
       if (!newest.closed_breakers[position] && get_max_magnitude(newest.currents[position]) < kMaxOpenCurrentPu) {
         samples_[index].currents[position] = samples_[index - 1].currents[position];
+      }
+    }
+  }
+}
+
+void ReferenceHistory::discard_cleared_currents(const BusSample& sample, std::size_t position) {
+  for (std::size_t phase = 0; phase < sample.voltage.size(); ++phase) {
+    int& count = currentless_counts_[position][phase];
+    const bool is_currentless = std::norm(sample.currents[position][phase]) < kMaxOpenCurrentPu * kMaxOpenCurrentPu;
+    count = is_currentless ? std::min(count + 1, kInterruptionTickCount + 1) : 0;
+    if (count != kInterruptionTickCount) {
+      continue;
+    }
+    const Phasor oldest_current = get_oldest(sample.tick).get_current(position)[phase];
+    bool has_changed = false;
+    for (std::size_t index = samples_.size(); index-- > 0;) {
+      const Phasor current = make_reference(samples_[index], sample.tick).get_current(position)[phase];
+      has_changed |= get_magnitude(current - oldest_current) > kMinFaultChangePu;
+      if (has_changed) {
+        samples_[index].currents[position][phase] = {};
       }
     }
   }

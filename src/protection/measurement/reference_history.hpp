@@ -29,6 +29,10 @@ class ReferenceHistory {
   /// Keeps `sample` if it is the first of its checkpoint interval.
   void add_sample(const BusSample& sample);
 
+  /// Takes every sample, for a terminal whose zone has a trip delay. Once a pole has interrupted, its current is 0 in
+  /// the references from its first change on. Otherwise a fault that returns would be compared with its own current.
+  void discard_cleared_currents(const BusSample& sample, std::size_t position);
+
   /// Returns the pre-fault reference of the superimposed quantities. Requires one earlier call of add_sample().
   Reference get_oldest(Tick tick) const { return make_reference(samples_.back(), tick); }
   Reference get_newest(Tick tick) const { return make_reference(samples_.front(), tick); }
@@ -42,6 +46,8 @@ class ReferenceHistory {
 
   /// Newest first.
   std::vector<BusSample> samples_;
+  /// For each terminal and pole, the consecutive samples without current, up to a limit.
+  std::vector<std::array<int, 3>> currentless_counts_;
   /// The voltage's rotation in radians a tick: in each of the last intervals, and the last steady value.
   std::array<double, 3> recent_slips_{};
   double slip_ = 0;

@@ -166,11 +166,10 @@ TEST_F(PositionFault, FaultThatReturnsThroughOneEndTripsAfterATripDelay) {
                                 "permanent = true, fails_at_reclose = true",
                                 dead_time_ms));
   };
-  simulate_reclose(40);
-  EXPECT_THAT(later_outcomes, ElementsAre(FaultOutcome::on_time));
-  simulate_reclose(58);
-  EXPECT_THAT(later_outcomes, ElementsAre(has_known_bug("a fault that returns through one end is not persistent",
-                                                        FaultOutcome::on_time, FaultOutcome::late)));
+  for (const int dead_time_ms : {40, 46, 58, 70}) {
+    simulate_reclose(dead_time_ms);
+    EXPECT_THAT(later_outcomes, ElementsAre(FaultOutcome::on_time)) << dead_time_ms;
+  }
   EXPECT_THAT(violations, IsEmpty());
 }
 
