@@ -10,11 +10,6 @@
  *
  * With UNEQUAL_LEADS, the epochs of one master are three rounds ahead, which no other node learns. Only exclusion holds.
  *
- * With SPECULATIVE, the standby may announce a decision in any of the first rounds, without using the failure budget.
- * Each witness may then switch to it. With COMMON_ANNOUNCEMENTS and no failure budget, all of them do, and some master
- * must hold authority in each of those rounds. A witness extends a grant without a new bid only up to the end that the
- * latest bid allows, which is a shorter grant length followed by a longer one.
- *
  * Each SKIP_ macro removes one rule and must make an assertion fail.
  */
 
@@ -61,7 +56,6 @@ bool is_witness_dead, is_witness_faulty;
 bool is_paused[2];
 byte highest_held_epoch;
 bool has_two_holders, has_epoch_fallen, has_holder;
-bool is_decision_announced;
 byte w, m;
 hidden byte selected, held_epoch, offset;
 
@@ -156,17 +150,6 @@ inline update_grant(extension) {
   skip
 }
 
-/* BidArbiter::get_race_deadline */
-#define CAN_SPECULATE (IS_BIDDING(1 - GRANTEE) && WITNESS.bids[1 - GRANTEE].epoch >= WITNESS.grant.highest_epoch)
-
-inline switch_speculatively() {
-  selected = 1 - GRANTEE;
-#ifdef SKIP_SPECULATIVE_WAIT
-  WITNESS.grant.until = now;
-#endif
-  update_grant(requested_length)
-}
-
 inline run_witness() {
   for (m : 0 .. 1) {
     if
@@ -182,12 +165,7 @@ inline run_witness() {
     fi
   }
   if
-#ifdef COMMON_ANNOUNCEMENTS
-  :: d_step { !(is_decision_announced && CAN_SPECULATE) -> select_master(); update_grant(requested_length) }
-#else
   :: d_step { select_master(); update_grant(requested_length) }
-#endif
-  :: d_step { is_decision_announced && CAN_SPECULATE -> switch_speculatively() }
   :: inject_failure(); d_step { select_master(); update_grant(GRANT_LENGTH - 1) }
   :: inject_failure(); d_step { selected = 1 - GRANTEE; update_grant(requested_length) }
   fi;
@@ -278,7 +256,6 @@ inline advance_time() {
   w = 0;
   m = 0;
   requested_length = 0;
-  is_decision_announced = false;
   now++
 }
 
@@ -322,12 +299,6 @@ init {
        :: MAX_GRANT_LENGTH > GRANT_LENGTH && now <= FAILURE_ROUNDS ->
           select (requested_length : (GRANT_LENGTH + 1) .. MAX_GRANT_LENGTH)
        fi;
-#ifdef SPECULATIVE
-       if
-       :: is_decision_announced = false
-       :: now <= FAILURE_ROUNDS -> is_decision_announced = true
-       fi;
-#endif
        inject_node_failures();
        for (w : 0 .. 2) {
          if
@@ -352,9 +323,6 @@ init {
        skip;
        d_step { record_holders(); advance_time() }
        assert(!has_two_holders);
-#ifdef COMMON_ANNOUNCEMENTS
-       assert(has_holder || now > FAILURE_ROUNDS);
-#endif
 #ifndef UNEQUAL_LEADS
        assert(!has_epoch_fallen);
        assert(has_holder || now <= FAILURE_ROUNDS + RECOVERY_ROUNDS)

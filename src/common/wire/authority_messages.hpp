@@ -33,17 +33,8 @@ struct WitnessSet {
 };
 
 /// Why an epoch started.
-enum class HandoverCause : std::uint8_t {
-  startup,
-  holder_silent,
-  no_holder,
-  planned,
-  lease_lapsed,
-  witnesses_lost,
-  speculative
-};
-BOOST_DESCRIBE_ENUM(HandoverCause, startup, holder_silent, no_holder, planned, lease_lapsed, witnesses_lost,
-                    speculative)
+enum class HandoverCause : std::uint8_t { startup, holder_silent, no_holder, planned, lease_lapsed, witnesses_lost };
+BOOST_DESCRIBE_ENUM(HandoverCause, startup, holder_silent, no_holder, planned, lease_lapsed, witnesses_lost)
 
 /// The substations that exchange messages with one master, and their one-way delays.
 struct Connectivity {
@@ -92,10 +83,6 @@ struct Bid {
   Timestamp staged_until;
   /// The failure timeout that the sender's delays need. It also lengthens the grant margin and the idle timeout.
   Duration requested_timeout{};
-  /// The sender would keep authority if it got it, so witnesses may switch to it although its peer is healthy.
-  bool accepts_speculative_handover = false;
-  /// The latest evidence tick of the decisions that the sender has sent to their targets.
-  Timestamp decided_until;
 };
 
 /// What a witness tells one master of the other's current bid.

@@ -97,7 +97,6 @@ void CommandDispatcher::dispatch_decision(const ZoneConfig& zone, const Window& 
   authority_.on_decision(as_span(substations), now);
   const Role role = get_role(now);
   const Timestamp sent_at = transmit_decision(decision, role, now);
-  authority_.on_decision_sent(evidence.tick, now);
   decision.forwarded_tick = evidence.tick;
   // The evidence of a dead-station stage is not of the zone's terminals, and has no blocks.
   for (const TaggedRecord& tagged : as_span(evidence.records).first(zone.terminals.size())) {

@@ -12,45 +12,9 @@ constexpr Duration kVacancyTimeout = 40ms;
 constexpr Duration kJitterAllowance = 1ms;
 /// From a fault's inception until the notice of its staged decision arrives: the pickup and two paths.
 constexpr Duration kMaxNoticeDelay = 30ms;
-/// A witness's `from` may precede the majority's by this much after a race, because it had the announcement earlier.
-constexpr Duration kRaceStartSpread = 4ms;
-/// A standby whose mean delay is longer by this value announces its decisions too late for their release.
-constexpr Duration kSlowStandbyDelay = 2 * kMinDelayAdvantage;
 
 Duration get_extra_delay(const BidArbiter::Bidder& standby, const BidArbiter::Bidder& holder) {
   return standby.bid.connectivity.mean_delay - holder.bid.connectivity.mean_delay;
-}
-
-/// Returns the age of the oldest decision that the standby has not yet announced and that the holder may not have
-/// commanded.
-Duration get_max_decision_age(const BidArbiter::Bidder& standby, const BidArbiter::Bidder& holder) {
-  return std::min(standby.bid.witness_delay,
-                  holder.bid.witness_delay + kSiteDelaySpread - get_extra_delay(standby, holder));
-}
-
-/// A queue in front of the standby delays only one direction, and does not count.
-bool is_slow(const BidArbiter::Bidder& standby, const BidArbiter::Bidder& holder) {
-  const Duration extra_outbound_delay =
-      standby.bid.connectivity.mean_outbound_delay - holder.bid.connectivity.mean_outbound_delay;
-  return std::min(get_extra_delay(standby, holder), extra_outbound_delay) >= kSlowStandbyDelay;
-}
-
-/// Returns whether a witness may switch to `standby` although `holder` is healthy.
-bool may_hand_over(const AreaConfig& area, const BidArbiter::Bidder& standby, const BidArbiter::Bidder& holder,
-                   const GrantRun& run) {
-  return is_lease_long(area.authority, holder.bid.requested_timeout) && standby.bid.accepts_speculative_handover &&
-         standby.bid.epoch >= run.grant.highest_epoch;
-}
-
-/// Returns whether only the standby has announced its latest decision, and a grant from `from` can still release it.
-bool is_decision_pending(const BidArbiter::Bidder& standby, const BidArbiter::Bidder& holder, Timestamp from) {
-  return standby.bid.decided_until > holder.bid.decided_until && standby.bid.staged_until > from;
-}
-
-/// Returns when the holder's announcement arrives if it has decided no later than the standby. Comparing send times
-/// gives all witnesses the same result, whichever master is nearer.
-Timestamp get_announcement_deadline(const BidArbiter::Bidder& standby, const BidArbiter::Bidder& holder) {
-  return standby.announced_at + holder.bid.witness_delay;
 }
 
 }  // namespace
@@ -61,7 +25,6 @@ void BidArbiter::record_bid(const Envelope& envelope, const Bid& bid) {
   if (envelope.sent_at < bidder.sent_at && is_bidding(master_index, envelope.received_at)) {
     return;
   }
-  bidder.announced_at = bid.decided_until != bidder.bid.decided_until ? envelope.sent_at : bidder.announced_at;
   bidder.bid = bid;
   bidder.sent_at = envelope.sent_at;
   bidder.received_at = envelope.received_at;
@@ -97,37 +60,16 @@ Timestamp BidArbiter::compute_grant_end(std::size_t master_index) const {
   if (!is_bidding(1 - master_index, holder.received_at)) {
     return end;
   }
-  const Timestamp unannounced_deadline =
-      holder.received_at - get_max_decision_age(standby, holder) + area_.timing.command_deadline;
+  // The age of the oldest decision that the standby has not yet announced and that the holder may not have commanded.
+  const Duration max_decision_age = std::min(
+      standby.bid.witness_delay, holder.bid.witness_delay + kSiteDelaySpread - get_extra_delay(standby, holder));
+  const Timestamp unannounced_deadline = holder.received_at - max_decision_age + area_.timing.command_deadline;
   for (const Timestamp deadline : {standby.first_staged_until, standby.bid.staged_until, unannounced_deadline}) {
     if (deadline > earliest_end) {
       end = std::min(end, std::max(earliest_end, deadline - get_release_allowance(settings)));
     }
   }
   return end;
-}
-
-bool BidArbiter::is_racing(std::size_t master_index, Timestamp drained_until) const {
-  return is_lease_long(area_.authority, bidders_[master_index].bid.requested_timeout) &&
-         is_bidding(1 - master_index, drained_until);
-}
-
-Timestamp BidArbiter::compute_increment_end(std::size_t master_index, Timestamp now) const {
-  const Bidder& holder = bidders_[master_index];
-  const Bidder& standby = bidders_[1 - master_index];
-  const Duration allowance = get_release_allowance(area_.authority);
-  const Timestamp unannounced_deadline =
-      std::max(now - standby.bid.witness_delay, holder.received_at - get_max_decision_age(standby, holder)) +
-      area_.timing.command_deadline;
-  // Only the holder's silence starts the handover to a slow standby, so the least margin must not advance during it.
-  const Duration silence = is_slow(standby, holder) ? allowance : now - holder.received_at;
-  Timestamp end =
-      std::max(get_answer_arrival(holder) + silence + kMinIncrementMargin, unannounced_deadline - allowance);
-  if (is_decision_pending(standby, holder, now) &&
-      now < get_announcement_deadline(standby, holder) + kJitterAllowance) {
-    end = std::min(end, standby.bid.staged_until - allowance);
-  }
-  return std::min(end, compute_grant_end(master_index));
 }
 
 Duration BidArbiter::get_timeout(const Bidder& bidder) const {
@@ -153,23 +95,12 @@ BidArbiter::Selection BidArbiter::select_master(const GrantRun& run, Timestamp d
   if (grantee.bid.is_final && grantee.bid.until <= run.grant.until) {
     return {standby_index, HandoverCause::planned};
   }
-  // In a race, a claim of a higher epoch is proof of the majority's choice, and one of a lower epoch may be outdated.
-  const bool is_race = is_racing(grantee_index, drained_until);
-  const bool is_claim_current =
-      is_race ? standby.bid.epoch > run.grant.epoch || standby.sent_at > run.grant.from + kRaceStartSpread
-              : standby.sent_at > run.grant.from;
-  const bool has_standby_quorum = standby.bid.holds_authority && is_claim_current &&
+  const bool has_standby_quorum = standby.bid.holds_authority && standby.sent_at > run.grant.from &&
                                   standby.claimed_at > grantee.claimed_at &&
                                   drained_until < standby.claimed_at + get_timeout(standby);
   if (has_standby_quorum || drained_until >= get_failure_deadline(run) ||
       has_idle_timeout_expired(run, drained_until)) {
     return {standby_index, HandoverCause::holder_silent};
-  }
-  // A holder gives up its epoch when it has lost a race at the other witnesses.
-  const bool has_lost_race = run.is_claimed && grantee.bid.epoch > run.grant.epoch && !grantee.bid.holds_authority &&
-                             may_hand_over(area_, standby, grantee, run);
-  if (has_lost_race || drained_until >= get_race_deadline(run)) {
-    return {standby_index, HandoverCause::speculative};
   }
   const Timestamp vacant_since = std::max({grantee.claimed_at, standby.claimed_at, run.switched_at});
   if (standby_index == 0 && drained_until >= vacant_since + kVacancyTimeout + 2 * grantee.bid.witness_delay) {
@@ -178,16 +109,9 @@ BidArbiter::Selection BidArbiter::select_master(const GrantRun& run, Timestamp d
   return {grantee_index};
 }
 
-Timestamp BidArbiter::get_switch_deadline(const GrantRun& run) const {
-  return std::min(get_failure_deadline(run), get_race_deadline(run));
-}
-
 Timestamp BidArbiter::get_failure_deadline(const GrantRun& run) const {
   const Bidder& holder = bidders_[get_master_index(run.grant.epoch)];
   const Bidder& standby = bidders_[1 - get_master_index(run.grant.epoch)];
-  if (is_lease_long(area_.authority, holder.bid.requested_timeout)) {
-    return get_racing_failure_deadline(run);
-  }
   const Duration timeout = get_timeout(holder);
   // Silence of both masters indicates a failure of this witness's own links.
   if (!run.is_claimed || standby.received_at < holder.claimed_at + timeout / 2) {
@@ -207,30 +131,6 @@ Timestamp BidArbiter::get_failure_deadline(const GrantRun& run) const {
     return holder.claimed_at + timeout + slack;
   }
   return extra_delay >= kMinDelayAdvantage ? holder.claimed_at + timeout + std::max(slack, kMinDelayAdvantage) : kNever;
-}
-
-Timestamp BidArbiter::get_racing_failure_deadline(const GrantRun& run) const {
-  const Bidder& holder = bidders_[get_master_index(run.grant.epoch)];
-  const Bidder& standby = bidders_[1 - get_master_index(run.grant.epoch)];
-  // This expires before a second bid is missing. A bid without a claim counts, because its sender stages its decisions.
-  const Duration timeout = std::max(area_.authority.failure_timeout,
-                                    2 * get_idle_bid_interval(area_.authority) - area_.authority.bid_interval);
-  if (!run.is_claimed || standby.bid.epoch < run.grant.highest_epoch ||
-      standby.received_at < holder.received_at + timeout / 2) {
-    return kNever;
-  }
-  if (is_slow(standby, holder)) {
-    return holder.received_at + timeout + get_extra_delay(standby, holder) - kSlowStandbyDelay;
-  }
-  return is_decision_pending(standby, holder, run.grant.until) ? holder.received_at + timeout : kNever;
-}
-
-Timestamp BidArbiter::get_race_deadline(const GrantRun& run) const {
-  const Bidder& holder = bidders_[get_master_index(run.grant.epoch)];
-  const Bidder& standby = bidders_[1 - get_master_index(run.grant.epoch)];
-  return may_hand_over(area_, standby, holder, run) && is_decision_pending(standby, holder, run.grant.until)
-             ? get_announcement_deadline(standby, holder)
-             : kNever;
 }
 
 bool BidArbiter::has_idle_timeout_expired(const GrantRun& run, Timestamp drained_until) const {

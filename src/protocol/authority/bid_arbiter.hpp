@@ -31,8 +31,6 @@ class BidArbiter {
     std::int64_t unopposed_bid_count = 0;
     /// The earliest `staged_until` of its bids that a switch can still serve.
     Timestamp first_staged_until;
-    /// The send time of the first bid with the present Bid::decided_until.
-    Timestamp announced_at;
   };
 
   struct Selection {
@@ -55,22 +53,12 @@ class BidArbiter {
   /// Returns the end of the grant for the master's latest bid. Its margin shrinks, down to the failure timeout,
   /// where that lets the other master's decision meet its deadline.
   Timestamp compute_grant_end(std::size_t master_index) const;
-  /// Returns whether the master requests a long lease while its peer is bidding. It then gets that lease in increments.
-  bool is_racing(std::size_t master_index, Timestamp drained_until) const;
-  /// Returns the end of the part of a long lease that still lets the other master's next decision meet its deadline.
-  Timestamp compute_increment_end(std::size_t master_index, Timestamp now) const;
   Selection select_master(const GrantRun& run, Timestamp drained_until) const;
-  /// Returns when the master of `run` loses this witness unless a further bid arrives, or kNever.
-  Timestamp get_switch_deadline(const GrantRun& run) const;
+  /// Returns when the master of `run` loses this witness under its failure timeout, or kNever.
+  Timestamp get_failure_deadline(const GrantRun& run) const;
 
  private:
   Duration get_timeout(const Bidder& bidder) const;
-  /// Returns when the master of `run` loses this witness under its failure timeout, or kNever.
-  Timestamp get_failure_deadline(const GrantRun& run) const;
-  /// The same for a master that requests a long lease.
-  Timestamp get_racing_failure_deadline(const GrantRun& run) const;
-  /// Returns when the master of `run` loses this witness because only the standby has announced a decision, or kNever.
-  Timestamp get_race_deadline(const GrantRun& run) const;
   bool has_idle_timeout_expired(const GrantRun& run, Timestamp drained_until) const;
 
   const AreaConfig& area_;

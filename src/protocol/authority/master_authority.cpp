@@ -139,13 +139,6 @@ void MasterAuthority::on_command_result(NodeId substation, bool is_late, Timesta
   }
 }
 
-void MasterAuthority::on_decision_sent(Tick evidence_tick, Timestamp now) {
-  timers_.decided_until = std::max<Timestamp>(timers_.decided_until, evidence_tick);
-  if (is_lease_long(area_.authority, requested_timeout_)) {
-    next_bid_at_ = now;
-  }
-}
-
 void MasterAuthority::on_decision_staged(NodeId target, Timestamp deadline, Timestamp now) {
   const auto entry = std::find_if(staged_targets_.begin(), staged_targets_.end(),
                                   [&](const StagedTarget& other) { return other.node == target; });
@@ -338,10 +331,10 @@ void MasterAuthority::review_membership(Timestamp now) {
 void MasterAuthority::review_handover(Timestamp now) {
   connectivity_ = substations_.compute_connectivity(now);
   connectivity_.stall_percent = stall_share_.get_percent();
-  is_peer_better_ = witness_links_.has_quorum(membership_.get_witnesses(), now, [&](const WitnessLink& link) {
+  const bool is_peer_better = witness_links_.has_quorum(membership_.get_witnesses(), now, [&](const WitnessLink& link) {
     return link.answer.peer_bid && is_better_connected(*link.answer.peer_bid, connectivity_);
   });
-  timers_.peer_better_since = is_peer_better_ && is_holding(now) ? std::min(timers_.peer_better_since, now) : kNever;
+  timers_.peer_better_since = is_peer_better && is_holding(now) ? std::min(timers_.peer_better_since, now) : kNever;
   const bool is_urgent = witness_links_.has_quorum(membership_.get_witnesses(), now, [&](const WitnessLink& link) {
     const std::optional<PeerBid>& peer = link.answer.peer_bid;
     return peer && !peer->has_stepped_down && count_gained_substations(peer->connectivity, connectivity_) > 0;
@@ -456,9 +449,7 @@ Bid MasterAuthority::make_bid(Timestamp now) const {
           .has_stepped_down = stepped_down_epoch_.has_value(),
           .connectivity = connectivity_,
           .witnesses = membership_.get_witnesses(),
-          .requested_timeout = requested_timeout_,
-          .accepts_speculative_handover = !is_peer_better_ && !stepped_down_epoch_,
-          .decided_until = timers_.decided_until};
+          .requested_timeout = requested_timeout_};
   if (bid.holds_authority) {
     bid.held_until = get_held_until();
   } else {

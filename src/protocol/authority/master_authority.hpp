@@ -66,8 +66,6 @@ class MasterAuthority {
   void on_urgent_frame(NodeId substation, Timestamp now) { granter_.mark_urgent(substation, now); }
   /// Called before a decision is first sent to `targets`. The watchdog then revokes a stall soon, even on a noisy host.
   void on_decision(std::span<const NodeId> targets, Timestamp now);
-  /// Called after a decision was first sent to its targets. The next bid announces it to the witnesses.
-  void on_decision_sent(Tick evidence_tick, Timestamp now);
   /// Called before a StagedDecision is sent. Returns false, and drops the epoch, if the watchdog has revoked it.
   [[nodiscard]] bool commit_until(Timestamp deadline);
   /// Called after each StagedDecision sent to `target`. Until `deadline`, witnesses apply the short failure timeout.
@@ -198,8 +196,6 @@ class MasterAuthority {
   bool is_healthy_ = false;
   bool is_bidding_ = false;
   bool is_peer_available_ = false;
-  /// A quorum reports a peer to which this master would hand authority over.
-  bool is_peer_better_ = false;
   /// The peer is available, and reaches each substation that this master reaches.
   bool can_peer_take_over_ = false;
   /// The latest event was within Timers::deciding_until.
@@ -223,8 +219,6 @@ class MasterAuthority {
     /// Set only by a decision that the peer can deliver in this master's place.
     Timestamp deciding_until;
     Timestamp commanding_until;
-    /// See Bid::decided_until.
-    Timestamp decided_until;
     Timestamp peer_heard_until;
     Timestamp peer_answering_until;
     Timestamp peer_probe_received_at;

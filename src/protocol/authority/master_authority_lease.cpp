@@ -71,9 +71,7 @@ Duration MasterAuthority::get_stall_threshold() const {
 LeaseStatus MasterAuthority::get_lease_status(Timestamp now) const {
   const AuthoritySettings& settings = area_.authority;
   const Duration timeout = get_failure_timeout(settings, requested_timeout_);
-  // Witnesses grant a long lease in increments, whose margin shrinks for a successor.
-  const Duration least_margin = is_lease_long(settings, requested_timeout_) ? kMinIncrementMargin : timeout;
-  const Duration handover_time = compute_quorum_round_trip() + least_margin + get_release_allowance(settings);
+  const Duration handover_time = compute_quorum_round_trip() + timeout + get_release_allowance(settings);
   return {get_grant_margin(settings, requested_timeout_), timeout,
           is_peer_healthy(now) && handover_time <= area_.timing.command_deadline};
 }

@@ -23,8 +23,6 @@ inline constexpr Duration kBroadcastBatchInterval = 400us;
 inline constexpr Duration kSiteDelaySpread = 3ms;
 /// A master whose mean delay is shorter by this value counts as the faster one.
 inline constexpr Duration kMinDelayAdvantage = 2ms;
-/// The least margin of an increment of a long lease. On paths that leave less, a successor's decision is late.
-inline constexpr Duration kMinIncrementMargin = 3ms;
 
 inline Duration get_max_grant_length(const AreaConfig& area) {
   return kMaxWitnessDelay + area.timing.command_deadline + area.authority.grant_margin;
@@ -40,11 +38,6 @@ inline Duration get_failure_timeout(const AuthoritySettings& settings, Duration 
 inline Duration get_grant_margin(const AuthoritySettings& settings, Duration requested_timeout) {
   return std::max(settings.grant_margin,
                   requested_timeout > settings.failure_timeout ? requested_timeout + kMarginAboveTimeout : Duration{});
-}
-
-/// Returns whether a successor could not wait for `requested_timeout`, so that witnesses apply the rules of the race.
-inline bool is_lease_long(const AuthoritySettings& settings, Duration requested_timeout) {
-  return requested_timeout > std::max(settings.grant_margin, settings.failure_timeout);
 }
 
 inline Duration get_idle_bid_interval(const AuthoritySettings& settings) { return 4 * settings.bid_interval; }

@@ -16,8 +16,6 @@ constexpr int kGrantRepeatCount = 3;
 constexpr Duration kGrantRepeatInterval = 100us;
 /// An answer is due once it extends the grant by this part of the margin: by default, for every second bid.
 constexpr int kMarginToExtensionRatio = 4;
-/// An increment is due this long after the midpoint between two bids, so that the next bid replaces the one after it.
-constexpr Duration kIncrementDelay = 100us;
 
 bool has_valid_delays(const AreaConfig& area, const Bid& bid) {
   const auto delays = {bid.witness_delay, bid.connectivity.mean_delay, bid.connectivity.mean_outbound_delay,
@@ -43,7 +41,7 @@ Witness::Witness(const AreaConfig& area, NodeId self, const TagAuthenticator& au
 void Witness::suspend_granting() {
   run_ = {};
   arbiter_.clear_bids();
-  quarantined_until_ = failure_deadline_ = next_increment_at_ = next_repeat_at_ = next_broadcast_at_ = kNever;
+  quarantined_until_ = failure_deadline_ = next_repeat_at_ = next_broadcast_at_ = kNever;
   next_tags_at_ = lapse_ended_at_ = {};
   requested_at_ = {};
   answered_at_ = {};
@@ -102,10 +100,6 @@ void Witness::on_timer(Timestamp now, Timestamp drained_until) {
   if (now < quarantined_until_) {
     return;
   }
-  if (now >= next_increment_at_) {
-    next_increment_at_ = kNever;
-    is_answer_due_[get_master_index(run_.grant.epoch)] = true;
-  }
   if (is_answer_due_[0] || is_answer_due_[1] || now >= failure_deadline_) {
     const Grant previous_grant = run_.grant;
     update_grant(now, drained_until);
@@ -113,7 +107,7 @@ void Witness::on_timer(Timestamp now, Timestamp drained_until) {
     const std::size_t grantee_index = get_master_index(run_.grant.epoch);
     send_answer(grantee_index, now, drained_until);
     send_answer(1 - grantee_index, now, drained_until);
-    const Timestamp deadline = arbiter_.get_switch_deadline(run_);
+    const Timestamp deadline = arbiter_.get_failure_deadline(run_);
     failure_deadline_ = deadline > drained_until ? deadline : kNever;
   }
   if (now >= next_repeat_at_) {
@@ -131,14 +125,14 @@ void Witness::update_grant(Timestamp now, Timestamp drained_until) {
   }
   const BidArbiter::Bidder& bidder = arbiter_.get_bidder(selection.master_index);
   if (bidder.bid.epoch != run_.grant.epoch) {
-    start_run(selection, now, drained_until);
+    start_run(selection, now);
   } else if (is_answer_due_[selection.master_index]) {
     if (const Timestamp arrival = arbiter_.get_answer_arrival(bidder); arrival > run_.grant.until) {
       lapse_ended_at_ = arrival;
     }
     run_.is_confirmed |=
         bidder.bid.holds_authority && bidder.sent_at > run_.grant.from + 2 * area_.authority.clock_error_bound;
-    extend_run(bidder.bid, now, drained_until);
+    extend_run(bidder.bid, now);
     // A master stages its decisions during a lapse, and its peer may name their targets sooner than it does.
     if (now < lapse_ended_at_ + area_.timing.command_deadline) {
       send_to_staged_targets(1 - selection.master_index, now);
@@ -167,13 +161,8 @@ void Witness::check_grant(const Grant& previous, Timestamp now) const {
                   "the grant for epoch {} outlasts the quarantine of a restart", epoch);
 }
 
-void Witness::extend_run(const Bid& bid, Timestamp now, Timestamp drained_until) {
-  const std::size_t master_index = get_master_index(bid.epoch);
-  const Timestamp lease_end = arbiter_.compute_grant_end(master_index);
-  Timestamp until =
-      arbiter_.is_racing(master_index, drained_until) ? arbiter_.compute_increment_end(master_index, now) : lease_end;
-  next_increment_at_ =
-      until < lease_end && !bid.is_final ? now + get_idle_bid_interval(area_.authority) / 2 + kIncrementDelay : kNever;
+void Witness::extend_run(const Bid& bid, Timestamp now) {
+  Timestamp until = arbiter_.compute_grant_end(get_master_index(bid.epoch));
   if (!bid.staged_targets.empty()) {
     // A grant beyond the staged decisions' deadlines would only delay a successor.
     const Timestamp last_release =
@@ -192,27 +181,12 @@ void Witness::extend_run(const Bid& bid, Timestamp now, Timestamp drained_until)
   }
 }
 
-Timestamp Witness::compute_first_grant_end(const BidArbiter::Selection& selection, Timestamp from, Timestamp now,
-                                           Timestamp drained_until) const {
-  const Bid& bid = arbiter_.get_bidder(selection.master_index).bid;
-  const AuthoritySettings& settings = area_.authority;
-  const bool is_racing = arbiter_.is_racing(selection.master_index, drained_until);
-  if (bid.holds_authority) {
-    return is_racing
-               ? std::max(arbiter_.compute_increment_end(selection.master_index, now), from + 2 * settings.bid_interval)
-               : now + bid.witness_delay + get_grant_margin(settings, bid.requested_timeout);
-  }
-  const Timestamp horizon = compute_release_horizon(bid, from, now);
-  // A race is for the announced decisions. A longer grant would delay the next one.
-  return selection.cause == HandoverCause::speculative
-             ? std::min(horizon, std::max(from, bid.staged_until) + settings.grant_margin)
-             : horizon;
-}
-
-void Witness::start_run(const BidArbiter::Selection& selection, Timestamp now, Timestamp drained_until) {
+void Witness::start_run(const BidArbiter::Selection& selection, Timestamp now) {
   const Bid& bid = arbiter_.get_bidder(selection.master_index).bid;
   const Timestamp from = std::max(run_.grant.until, now);
-  const Timestamp horizon = compute_first_grant_end(selection, from, now, drained_until);
+  const Timestamp horizon = bid.holds_authority
+                                ? now + bid.witness_delay + get_grant_margin(area_.authority, bid.requested_timeout)
+                                : compute_release_horizon(bid, from, now);
   const Timestamp until = std::min({horizon, bid.until, now + get_max_grant_length(area_)});
   if (until <= from || (bid.epoch < run_.grant.highest_epoch && !bid.holds_authority)) {
     return;
@@ -229,8 +203,7 @@ void Witness::start_run(const BidArbiter::Selection& selection, Timestamp now, T
   run_.grant = {area_.id, bid.witnesses, bid.epoch, from, until, cause, highest_epoch};
   run_.is_confirmed = false;
   is_answer_due_[selection.master_index] = true;
-  // The winner of a race has named its targets.
-  next_broadcast_at_ = bid.holds_authority || cause == HandoverCause::speculative ? kNever : now;
+  next_broadcast_at_ = bid.holds_authority ? kNever : now;
   broadcast_index_ = 0;
   if (!bid.holds_authority) {
     send_to_substations(as_span(bid.staged_targets), now);

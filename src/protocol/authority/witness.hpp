@@ -24,9 +24,7 @@ class Witness {
   void on_epoch_adopted(Epoch epoch);
   void on_timer(Timestamp now, Timestamp drained_until);
 
-  Timestamp get_next_deadline() const {
-    return std::min({failure_deadline_, next_increment_at_, next_repeat_at_, next_broadcast_at_});
-  }
+  Timestamp get_next_deadline() const { return std::min({failure_deadline_, next_repeat_at_, next_broadcast_at_}); }
   const Grant& get_latest_grant() const { return run_.grant; }
   /// Returns the latest grant. Its `highest_epoch` omits higher epochs that are known not to have started.
   Grant make_substation_grant() const;
@@ -39,10 +37,8 @@ class Witness {
   void update_grant(Timestamp now, Timestamp drained_until);
   /// Checks the invariants of the step from `previous` to the latest grant.
   void check_grant(const Grant& previous, Timestamp now) const;
-  void extend_run(const Bid& bid, Timestamp now, Timestamp drained_until);
-  void start_run(const BidArbiter::Selection& selection, Timestamp now, Timestamp drained_until);
-  Timestamp compute_first_grant_end(const BidArbiter::Selection& selection, Timestamp from, Timestamp now,
-                                    Timestamp drained_until) const;
+  void extend_run(const Bid& bid, Timestamp now);
+  void start_run(const BidArbiter::Selection& selection, Timestamp now);
   Timestamp compute_release_horizon(const Bid& bid, Timestamp from, Timestamp now) const;
   void send_to_substations(std::span<const NodeId> substations, Timestamp now);
   void send_to_staged_targets(std::size_t master_index, Timestamp now);
@@ -67,8 +63,6 @@ class Witness {
   Duration epoch_lead_{};
   Timestamp quarantined_until_ = kNever;
   Timestamp failure_deadline_ = kNever;
-  /// When the grantee gets the next part of a long lease, unless its bid arrives first.
-  Timestamp next_increment_at_ = kNever;
   Timestamp next_tags_at_;
   /// When a grant last reached its master after the end of the previous one.
   Timestamp lapse_ended_at_;

@@ -88,9 +88,8 @@ TEST_F(DelaySpike, LongStallsLengthenTheLeaseForUnderThreeMinutes) {
   area.run_for(1s);
   ASSERT_TRUE(area.get_master(kPrimary).request_handover(area.get_time()));
   area.run_for(1s);
-  ASSERT_GT(get_lease().grant_margin, 10ms);
+  ASSERT_FALSE(get_lease().is_host_loss_on_time);
   area.run_for(170s);
-  EXPECT_LT(get_lease().grant_margin, 10ms);
   EXPECT_TRUE(get_lease().is_host_loss_on_time);
   EXPECT_TRUE(run_crash());
 }
@@ -100,15 +99,14 @@ TEST_F(DelaySpike, StatusPredictsWhetherAHostLossIsOnTime) {
   EXPECT_TRUE(get_lease().is_host_loss_on_time);
   run_spikes(5);
   EXPECT_GT(get_lease().grant_margin, 10ms);
-  EXPECT_TRUE(get_lease().is_host_loss_on_time);
+  EXPECT_FALSE(get_lease().is_host_loss_on_time);
   const std::size_t holder = area.find_holder().value();
-  EXPECT_TRUE(run_crash());
+  EXPECT_FALSE(run_crash());
   area.run_for(100ms);
   area.restart_node(holder);
-  area.set_both_directions({kPrimary, kSecondary}, witnesses, {8ms});
-  area.run_for(1s);
-  EXPECT_FALSE(get_lease().is_host_loss_on_time);
-  EXPECT_FALSE(run_crash());
+  area.run_for(110s);
+  EXPECT_TRUE(get_lease().is_host_loss_on_time);
+  EXPECT_TRUE(run_crash());
 }
 
 TEST_F(DelaySpike, StallsOfBothMastersStopCausingLapses) {

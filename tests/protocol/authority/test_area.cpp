@@ -348,7 +348,6 @@ void TestArea::send_decision(TestNode& master, std::size_t target, Timestamp dea
       executed_at_ = now_;
     }
   });
-  master.master->on_decision_sent(to_tick(deadline - config_.timing.command_deadline), time);
   if (!is_command) {
     EXPECT_TRUE(master.master->commit_until(deadline));
     master.master->on_decision_staged(to_node_id(target), deadline, time);

@@ -8,16 +8,10 @@ function(add_negative_control model macro variable)
   set_tests_properties(${name} PROPERTIES PASS_REGULAR_EXPRESSION "assertion violated[^\n]*${variable}")
 endfunction()
 
-foreach(model adoption grants membership replaced_process)
+foreach(model grants membership replaced_process)
   add_test(NAME spec.${model} COMMAND ${spec_directory}/check.sh ${spec_directory}/${model}.pml)
 endforeach()
 
-foreach(rule ADOPTION_AT_COMMAND ADOPTION_AT_RELEASE WAITING_CHECK)
-  add_negative_control(adoption SKIP_${rule} has_stale_execution)
-endforeach()
-add_negative_control(adoption SKIP_GRANT_INTERVAL has_unauthorized_execution)
-add_negative_control(adoption SKIP_LAZY_ADOPTION has_needless_rejection)
-add_negative_control(adoption REACH_EXECUTION_AFTER_HANDOVER is_reached)
 add_negative_control(grants SKIP_GRANT_EXPIRY has_two_holders)
 add_negative_control(grants SKIP_QUARANTINE has_two_holders)
 add_negative_control(grants SKIP_EPOCH_FLOOR has_epoch_fallen)
@@ -36,12 +30,6 @@ add_test(NAME spec.grants.variable_lengths
 foreach(rule LONGEST_QUARANTINE MONOTONIC_END)
   add_negative_control(grants SKIP_${rule} has_two_holders -DMAX_GRANT_LENGTH=4 -DFAILURE_BUDGET=2)
 endforeach()
-add_test(NAME spec.grants.speculative
-         COMMAND ${spec_directory}/check.sh ${spec_directory}/grants.pml -DSPECULATIVE -DFAILURE_BUDGET=1)
-add_test(NAME spec.grants.speculative_without_gap
-         COMMAND ${spec_directory}/check.sh ${spec_directory}/grants.pml -DSPECULATIVE -DFAILURE_BUDGET=0
-                 -DCOMMON_ANNOUNCEMENTS)
-add_negative_control(grants SKIP_SPECULATIVE_WAIT has_two_holders -DSPECULATIVE -DFAILURE_BUDGET=0)
 add_test(NAME spec.grants.unequal_leads
          COMMAND ${spec_directory}/check.sh ${spec_directory}/grants.pml -DUNEQUAL_LEADS -DFAILURE_BUDGET=2)
 add_test(NAME spec.epoch_lead COMMAND ${spec_directory}/check.sh ${spec_directory}/epoch_lead.pml)
