@@ -386,6 +386,29 @@ TEST_F(GoosePositionTest, ChangesDuringAStallApplyFromTheTickOfTheirArrival) {
   }
 }
 
+TEST_F(GoosePositionTest, ExpiryDuringAStallAppliesFromItsOwnTick) {
+  for (const bool is_repeated : {false, true}) {
+    const auto constant = std::make_shared<ConstantSource>();
+    source = {make_test_station(), {{.terminal = "line", .gocb_ref = "bay"}}, constant};
+    EXPECT_FALSE(receive_position({.st_num = 1}, kOn));
+    now += 20ms;
+    constant->tick_age = 20ms;
+    receive_position({.st_num = 2}, kOff);
+    now += 110ms;
+    constant->tick_age += 110ms;
+    if (is_repeated) {
+      receive_position({.st_num = 2, .sq_num = 2}, kOff);
+    }
+    for (int offset_ms = 1; offset_ms <= 130; ++offset_ms) {
+      constant->tick_age -= 1ms;
+      const TerminalMeasurement& terminal = source.read_measurement(now)->terminals[0];
+      const bool is_valid = offset_ms <= 120 || (is_repeated && offset_ms == 130);
+      ASSERT_EQ(terminal.has_position, is_valid) << offset_ms;
+      ASSERT_EQ(terminal.is_breaker_closed, offset_ms < 20 || !is_valid) << offset_ms;
+    }
+  }
+}
+
 TEST_F(GoosePositionTest, ChatterDuringAStallIsUnknownAndThenFollowed) {
   const auto constant = std::make_shared<ConstantSource>();
   source = {make_test_station(), {{.terminal = "line", .gocb_ref = "bay"}}, constant};

@@ -110,15 +110,30 @@ void GoosePositionSource::Subscription::update_position(const GoosePdu& pdu) {
     travel_deadline = received_at + (input.disconnector ? kDisconnectorTravelTimeout : kBreakerTravelTimeout);
   }
   if (previous != is_open) {
-    if (pending_changes.size() == pending_changes.capacity()) {
-      // The value of a chattering input is unknown until the oldest change that is kept.
-      pending_changes.erase(pending_changes.begin());
-      is_open_at_tick.reset();
-    }
-    pending_changes.push_back({received_at, is_open});
+    queue_change(received_at);
   }
   if (is_open.has_value()) {
     layout_digest = digest;
+  }
+}
+
+void GoosePositionSource::Subscription::queue_change(Timestamp time) {
+  if (pending_changes.size() == pending_changes.capacity()) {
+    // The value of a chattering input is unknown until the oldest change that is kept.
+    pending_changes.erase(pending_changes.begin());
+    is_open_at_tick.reset();
+  }
+  pending_changes.push_back({time, is_open});
+}
+
+void GoosePositionSource::Subscription::expire_value(Timestamp now) {
+  travel_deadline = {};
+  const bool had_value = std::exchange(is_open, std::nullopt).has_value();
+  if (now < received_at) {
+    is_open_at_tick.reset();
+    pending_changes.clear();
+  } else if (had_value) {
+    queue_change(expires_at + 1ns);
   }
 }
 
@@ -169,9 +184,7 @@ void GoosePositionSource::on_frame(ByteSpan frame, Timestamp received_at) {
     if (pdu->gocb_ref == subscription.input.gocb_ref &&
         (subscription.is_expired(received_at) || subscription.is_newer(*pdu))) {
       if (subscription.is_expired(received_at)) {
-        subscription.is_open = subscription.is_open_at_tick = std::nullopt;
-        subscription.pending_changes.clear();
-        subscription.travel_deadline = {};
+        subscription.expire_value(received_at);
       }
       subscription.received_at = received_at;
       subscription.expires_at = received_at + pdu->time_allowed_to_live_ms * 1ms;
@@ -191,7 +204,8 @@ const Measurement* GoosePositionSource::read_measurement(Timestamp now) {
   measurement_ = *measurement;
   for (Subscription& subscription : subscriptions_) {
     subscription.apply_changes(measurement_.tick);
-    const bool has_position = !subscription.is_expired(now) && subscription.is_open_at_tick.has_value();
+    const bool has_position = subscription.is_open_at_tick.has_value() &&
+                              measurement_.tick <= subscription.expires_at && now >= subscription.received_at;
     if (subscription.trip_input_mask != 0) {
       add_trip_input(subscription, has_position);
       continue;

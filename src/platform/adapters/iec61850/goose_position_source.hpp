@@ -60,6 +60,10 @@ class GoosePositionSource final : public MeasurementSource, public FrameHandler 
     bool is_expired(Timestamp now) const;
     bool is_newer(const GoosePdu& pdu) const;
     void update_position(const GoosePdu& pdu);
+    /// Makes `is_open` the value of the ticks from `time` on.
+    void queue_change(Timestamp time);
+    /// Requires is_expired(`now`). The ticks before the expiry keep their values, unless the clock has stepped back.
+    void expire_value(Timestamp now);
     void apply_changes(Tick tick);
   };
 
