@@ -54,9 +54,14 @@ RefusalVerifier::QueryResult RefusalVerifier::query_history(const HistorySource&
   }
   while (const std::optional<FaultHistory> row = history.read_fault()) {
     bool has_queried_refusal = false;
-    for (const ByteVector& bytes : row->entries) {
+    for (const RefusalEntry& entry : row->get_entries<RefusalEntry>()) {
+      // The trip of a dead station supersedes the refusals of that station's zones.
+      if (entry.refusal.window.zone != row->window.zone) {
+        continue;
+      }
+      const ByteVector bytes = encode_entry(entry);
       has_queried_refusal |= result.superseded_refusals.erase(bytes) > 0;
-      if (bytes.front() == RefusalEntry::kTypeCode && !row->may_lack_decision) {
+      if (!row->may_lack_decision) {
         result.listed_refusals.insert(bytes);
       }
     }

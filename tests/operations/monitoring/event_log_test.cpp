@@ -125,6 +125,23 @@ TEST_F(EventLog, SubstationsRefusalIsAnEventUnlessTheMastersCoverIt) {
   EXPECT_THAT(poll_lines(10s), ElementsAre(AllOf(StartsWith("fault refused"), HasSubstr("no_holder"))));
 }
 
+TEST_F(EventLog, RefusalInTheRowOfADeadStationsTripIsNoEvent) {
+  primary.master.zones.push_back(
+      {.id = ZoneId{9}, .kind = ZoneKind::dead_station, .dead_station = DeadStationConfig{kSubstation, 250ms}});
+  RefusalEntry included = make_refusal(kPrimary, 2s, RefusalReason::missing_frames);
+  included.refusal.substations = {kSubstation};
+  const Window stage{ZoneId{9}, kDeadStationStage, included.refusal.window.start + 250ms};
+  const RefusalEntry listed = make_refusal(kPrimary, 6s, RefusalReason::missing_frames);
+  write_log(primary.runtime.data_directory,
+            {.entries = {included, DecisionEntry{.master = kPrimary, .decision = {.window = stage}}, listed}});
+  const MasterClients station_clients = make_clients();
+  const HistorySource station_log = get_history_sources(station_clients).front();
+  MasterEventLog log(station_log, feed, now);
+  feed.add_own_entry(included);
+  feed.add_own_entry(listed);
+  EXPECT_THAT(wait_for_events(log), ElementsAre(testing::Field(&FaultEvent::window, listed.refusal.window)));
+}
+
 TEST_F(EventLog, OwnRefusalIsReportedIfTheLogLacksIt) {
   feed.add_own_entry(make_refusal(kPrimary, 0s, RefusalReason::missing_frames));
   EXPECT_THAT(wait_for_events(*event_log), testing::SizeIs(1));
