@@ -88,14 +88,16 @@ Timestamp RefusalCoordinator::get_peer_bound(const ZoneConfig& zone, Timestamp d
       bound = std::max<Timestamp>(bound, candidate.start);
     }
   }
+  const Timestamp standby_bound = deadline - get_zone_deferral_time(zone.settings, config_.area.timing);
   if (deadline > peer_notice_expiry_) {
-    bound = std::max(bound, deadline - get_zone_deferral_time(zone.settings, config_.area.timing));
+    bound = std::max(bound, standby_bound);
   }
-  if (const Timestamp peer_held_until = std::min(get_leader_term_start(), deadline);
-      peer_held_until > peer_notice_expiry_) {
+  const Timestamp peer_held_until = std::min(get_leader_term_start(), deadline);
+  if (peer_held_until > peer_notice_expiry_) {
     bound = std::max(bound, peer_held_until - window_length);
   }
-  return std::min(bound, deadline - window_length);
+  // A peer that has just started claims the refusals of a holder, which it has not been in this master's leader term.
+  return std::min(bound, std::max(standby_bound, peer_held_until - window_length));
 }
 
 Timestamp RefusalCoordinator::get_refusal_bound(const ZoneConfig& zone, Timestamp deadline) const {

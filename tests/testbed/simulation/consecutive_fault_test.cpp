@@ -165,6 +165,21 @@ TEST(CutOffHolder, RefusalOfALineThatItsPeerSawHealthyCostsNoTrip) {
   EXPECT_EQ(run.count_outcomes(FaultOutcome::on_time), 24);
 }
 
+TEST(RestartedStandby, CostsTheHolderNoTripOfOverlappingFaults) {
+  for (const int restart_ms : {560, 610, 660}) {
+    const Scenario scenario = parse_scenario(
+        fmt::format("duration_ms = 1200\ngrid.case = '{}'\nprotection.trip_delay_ms = 100\nevent = ["
+                    "{{at_ms = 500, action = 'fault', element_name = 'EAS-FEN', type = 'abc', position = 0.1}},"
+                    "{{at_ms = 600, action = 'fault', element_name = 'BEL-EAS', type = 'ag', position = 0.5}},"
+                    "{{at_ms = {}, action = 'restart', target = 'standby'}}]",
+                    get_station_example_path("ring").string(), restart_ms),
+        "restarted_standby.toml");
+    const SimulatedRun run{.report = check_run(simulate_scenario(scenario, make_plan(scenario)).record)};
+    EXPECT_THAT(format_violations(run.report), IsEmpty());
+    EXPECT_EQ(run.count_outcomes(FaultOutcome::on_time), 2) << restart_ms;
+  }
+}
+
 TEST(ShortDeadTime, RecloseAfterAnOwnTripHasItsOwnTripDelay) {
   const std::string text = R"(
 duration_ms = 15000
