@@ -10,6 +10,9 @@ namespace {
 /// back a query must read.
 using GroupingInterval = std::chrono::seconds;
 
+/// A tripped fault stays in the phasors for at least this long after its trip delay.
+constexpr Duration kMinTripClearingTime = 50ms;
+
 using WindowList = std::vector<const FaultHistory*>;
 /// The windows of each row, by the window that gives the row its id.
 using RowMembers = std::map<const FaultHistory*, WindowList>;
@@ -41,6 +44,15 @@ bool is_continued_by(const FaultHistory& refused, const FaultHistory& decided) {
          });
 }
 
+/// True if `refused` begins in the part of the window of `decided` that the trip delay adds. Only a double busbar can
+/// have a second fault by then.
+bool is_within_delayed_window(const FaultHistory& refused, const FaultHistory& decided) {
+  const ZoneConfig* zone = decided.catalog->find_zone(decided.window.zone);
+  return decided.decision_copy_count > 0 && decided.window.stage == 1 && zone != nullptr && !zone->busbar_breakers &&
+         refused.window.start > decided.window.start &&
+         refused.window.start <= decided.window.start + zone->settings.trip_delay + kMinTripClearingTime;
+}
+
 /// True if `earlier` reports the end of a fault, and the same master has decided or refused another in `later`. A
 /// master reports each episode of a zone with a trip delay once.
 bool is_separate_episode(const FaultHistory& earlier, const FaultHistory& later) {
@@ -64,7 +76,8 @@ bool is_separate_episode(const FaultHistory& earlier, const FaultHistory& later)
 const FaultHistory* find_overriding_decision(const FaultHistory& refused, const WindowList& zone_windows) {
   const FaultHistory* nearest = nullptr;
   for (const FaultHistory* other : zone_windows) {
-    if ((!are_overlapping(refused, *other) && !is_continued_by(refused, *other)) ||
+    if ((!are_overlapping(refused, *other) && !is_continued_by(refused, *other) &&
+         !is_within_delayed_window(refused, *other)) ||
         (other->decision_copy_count > 0 && is_separate_episode(refused, *other))) {
       continue;
     }

@@ -13,6 +13,8 @@ constexpr Duration kMaxOvershoot = 17ms;
 constexpr std::int64_t kMinRiseFactor = 2;
 /// A fault that shows after a longer gap in the records may have begun well before.
 constexpr std::chrono::milliseconds kMaxOnsetGap = 3ms;
+/// An onset that precedes the first evaluated current by more than this is not due to another disturbance.
+constexpr std::chrono::milliseconds kMaxOnsetLead = 2 * kCheckpointInterval;
 /// Exceeds the error of the estimates of one current's end and another's start, at 50 and 60 Hz.
 constexpr Duration kMinFaultPause = 9ms;
 /// An open pole carries less than the load divided by this.
@@ -159,8 +161,9 @@ bool EpisodeTracker::Episode::has_interrupted_pole(ZoneRecords records) const {
 
 std::optional<EpisodeReport> EpisodeTracker::Episode::make_report(Tick end, bool is_cleared, bool is_followed) const {
   const bool is_fault = last_operating_tick - kMinOperatingTime >= first_operating_tick;
-  return is_cleared || is_fault ? std::optional(EpisodeReport{find_start(), end, is_cleared, is_followed})
-                                : std::nullopt;
+  // The peer may have seen a beginning that this master missed, and both reports must share a row.
+  const Tick start = is_cleared && onset < first_tick - kMaxOnsetLead ? onset : find_start();
+  return is_cleared || is_fault ? std::optional(EpisodeReport{start, end, is_cleared, is_followed}) : std::nullopt;
 }
 
 std::optional<EpisodeReport> EpisodeTracker::add_records(const ZoneConfig& zone, Tick tick,

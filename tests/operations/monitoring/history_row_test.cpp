@@ -107,6 +107,14 @@ TEST_F(HistoryRows, RowOfSeveralRefusalsIsSortedByItsOwnTime) {
 }
 
 /// Zone 9 is the dead-station stage, with a delay of 250 ms, of the substation that the refusals of zone 7 name.
+TEST_F(HistoryRows, RefusalDuringTheTripDelayOfADecidedFaultSharesItsRow) {
+  for (MasterDaemonConfig* config : {&primary, &standby}) {
+    std::ranges::find(config->master.zones, ZoneId{7}, &ZoneConfig::id)->settings.trip_delay = 256ms;
+  }
+  expect_rows({.entries = {make_decision_entry(kPrimary, 1900), make_refusal(2150), make_refusal(2500)}},
+              {"7-1-1900", "7-1-2500"});
+}
+
 class DeadStationRows : public HistoryRows {
  protected:
   DeadStationRows() {

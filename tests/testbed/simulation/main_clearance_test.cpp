@@ -49,6 +49,27 @@ TEST(MainClearance, FaultOfABusWithoutAFeederReadsClearedByMain) {
   EXPECT_THAT(list_reasons("BEL400A"), testing::ElementsAre("cleared_by_main"));
 }
 
+TEST(MainClearance, MasterThatMissedTheInceptionDatesItsReportByTheCheckpoints) {
+  const Scenario scenario = parse_scenario("grid.case = '" + get_station_example_path("ring").string() + R"('
+duration_ms = 1200
+protection.trip_delay_ms = 256
+event = [{at_ms = 300, action = "cut", target = "Ashford", peer = "holder", duration_ms = 320},
+         {at_ms = 500, action = "fault", element_name = "ASH-AT1", type = "ag", local_clear_ms = 170}]
+)",
+                                           "missed_inception.toml");
+  const RunRecord record = simulate_scenario(scenario, make_plan(scenario)).record;
+  EXPECT_THAT(format_violations(check_run(record)), testing::IsEmpty());
+  std::vector<Tick> starts;
+  record.final_logs.back().for_each_entry([&](const LogEntry& entry, ByteSpan /*bytes*/) {
+    const auto* refusal = std::get_if<RefusalEntry>(&entry);
+    if (refusal != nullptr && refusal->refusal.reason == RefusalReason::cleared_by_main) {
+      starts.push_back(refusal->refusal.window.start);
+    }
+  });
+  ASSERT_EQ(starts.size(), 2);
+  EXPECT_LE(std::chrono::abs(starts[0] - starts[1]), kCheckpointInterval);
+}
+
 TEST(MainClearance, SinglePoleDeadTimeAddsNoRefusal) {
   // The result depends on the arrival of the frames.
   const SimulatedRun run = simulate_main_clearances(
