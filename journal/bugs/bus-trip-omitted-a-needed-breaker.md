@@ -1,7 +1,10 @@
-# A bus trip omitted a needed breaker in `station_positions`
+# An end fault that saturated a CT tripped the healthy bus
 
-**Open and not traced.** `KnownViolations.BusTripBesideFailedPositionsOpensEveryNeededBreaker` is expected to fail. It may be a known limit of wrong positions.
-
-- **Found by:** a developer (a model), in `wabp campaign --class station_positions --runs 100`, as its only failed run.
-- **Steps:** The same command with `--seed 87 --runs 1`. It fails alike before and after the [coupler's confirmation time](coupler-closed-onto-a-fault-tripped-the-feeding-busbar.md).
-- **Symptom:** P4: the trip of bus "s0000 230kV" at 5,845 ms lacks breaker CB5, which is needed to isolate the fault. **It also breaks P6:** it opens CB1 and the feeder, which are not needed. Release 0.7.0 cannot run this scenario, so whether it has the bug is unknown.
+- **Found by:** a developer (a model), as the only failed run of `wabp campaign --class station_positions --runs 100` (seed 87).
+- **Symptom:** A bus tripped for a fault between an open breaker and its CT, on the line's side. The trip opened healthy breakers and omitted the line's. No input had failed, although the first report guessed so.
+- **Cause:** Much of the fault's current passed through the bus to the station's other bay. The open breaker's CT unbalanced the onset, so the differential never took the event for an external one.
+  After 10 ms a CT of the through current saturated, and its error reached half of the mismatch (18.8 of 36.3 pu). `BusCurrentCheck` then held the mismatch for the bus's own.
+- **Fix:** While an open breaker's CT has a current, a second pair of differentials runs without that CT, and must operate too. It sees a balanced onset, and restrains as in any external fault.
+- **Rejected:** A larger share than half only moves the limit, since a saturated CT can lose all of its current. Blocking the bus while that CT conducts would blind it beside an earthed line.
+- **Cost:** Such a bus runs four differentials instead of two while that current flows.
+- **Test:** `PositionCampaign.EndFaultThatSaturatesTheOtherCtsSparesTheBus`.

@@ -1,5 +1,6 @@
 #include "protection/measurement/bus_current_check.hpp"
 
+#include <algorithm>
 #include <utility>
 
 #include "common/core/phasor_math.hpp"
@@ -36,8 +37,10 @@ void BusCurrentCheck::add_reading(std::size_t position, const CoreMeasurement& r
     remaining_ticks = has_current ? std::max(remaining_ticks - 1, 0) : 0;
   }
   conducting_breakers_[position] = has_current && conducting_breakers_[position];
+  const bool has_increment =
+      std::ranges::any_of(reading.increment, [](double increment_pu) { return std::abs(increment_pu) > kSumNoisePu; });
   const bool is_isolated = isolated_breakers_[position] =
-      has_current && remaining_ticks == 0 && !conducting_breakers_[position];
+      (has_current || has_increment) && remaining_ticks == 0 && !conducting_breakers_[position];
   for (std::size_t phase = 0; phase < sums_.size(); ++phase) {
     Sums& sums = sums_[phase];
     sums.mismatch += reading.current[phase];

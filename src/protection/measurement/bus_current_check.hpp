@@ -14,6 +14,8 @@ class BusCurrentCheck {
   void add_reading(std::size_t position, const CoreMeasurement& reading, bool is_breaker_closed);
   /// Completes the tick, after add_reading() for each terminal, and returns those phases.
   PhaseSet finish_tick(const BusMeasurement& bus);
+  /// Returns the open breakers whose CTs have a current in the latest reading that may not reach the bus.
+  TerminalSet get_isolated_breakers() const { return isolated_breakers_; }
   /// Returns whether switched plant that the plan lacks explains the present mismatch.
   bool may_be_switched_plant() const { return switching_bound_.get_bound() > 0; }
 

@@ -28,15 +28,6 @@ TEST(KnownViolations, OneCoreBusHasNoRefusalLongAfterTheTripOfItsLine) {
                                                         "6[0-9]{3} ms\\), although nothing disturbed the grid"))));
 }
 
-TEST(KnownViolations, BusTripBesideFailedPositionsOpensEveryNeededBreaker) {
-  EXPECT_THAT(
-      execute_campaign_run({.failure_class = FailureClass::station_positions}, 87).failures,
-      has_known_bug(
-          "a bus trip beside failed position inputs opens the wrong breakers", testing::IsEmpty(),
-          testing::Each(testing::MatchesRegex(
-              "P[46]: s0000 executed bus s0000 230kV \\(stage 1, start 58[0-9]{2} ms\\) .* needed to isolate .*"))));
-}
-
 TEST(KnownViolations, ShortWeakFaultDuringTwoOthersHasARowWithATripDelay) {
   const CampaignRun run =
       execute_campaign_run({.failure_class = FailureClass::backup_duty, .one_core_percent = 0}, 910157);

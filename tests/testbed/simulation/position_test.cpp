@@ -286,6 +286,10 @@ TEST_F(IsolatedBay, CheckerDerivesTheFarEndsFromTheDisconnectors) {
               Contains(testing::HasSubstr("CB01, whose line to that station is isolated")));
 }
 
+TEST(PositionCampaign, EndFaultThatSaturatesTheOtherCtsSparesTheBus) {
+  EXPECT_THAT(execute_campaign_run({.failure_class = FailureClass::station_positions}, 87).failures, IsEmpty());
+}
+
 TEST(PositionCampaign, KeepsEveryPromise) {
   for (const std::uint64_t seed : {3, 4}) {
     const CampaignOptions options{.failure_class = FailureClass::station_positions, .one_core_percent = 0};

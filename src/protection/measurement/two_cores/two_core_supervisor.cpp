@@ -83,6 +83,7 @@ TwoCoreSupervisor::TwoCoreSupervisor(std::span<const TerminalConfig> terminals, 
     cts_.emplace_back(thresholds_pu);
     terminals_.push_back({.max_inrush_pu = compute_max_inrush(terminal)});
   }
+  connected_cts_ = cts_;
 }
 
 void TwoCoreSupervisor::prefetch_state() const {
@@ -125,16 +126,17 @@ bool TwoCoreSupervisor::add_currents(const BusMeasurement& bus,
       }
     }
     const bool is_skewed_onset = skew_.skewed_onset == voltage_.get_tick();
+    for (std::size_t position = 0; position < cts_.size(); ++position) {
+      current_check_.add_reading(position, cts_[position].get_preferred_core().get_reading(),
+                                 measurements[position]->is_breaker_closed);
+    }
+    update_connected_differentials(is_skewed_onset);
     first.add_sample(cts_, voltage_, is_skewed_onset);
     second.add_sample(cts_, voltage_, is_skewed_onset);
     if (first.is_balanced() != second.is_balanced()) {
       balanced_core = first.is_balanced() ? 0 : 1;
     }
     supervise_single_cores();
-    for (std::size_t position = 0; position < cts_.size(); ++position) {
-      current_check_.add_reading(position, cts_[position].get_preferred_core().get_reading(),
-                                 measurements[position]->is_breaker_closed);
-    }
     update_verdict(current_check_.finish_tick(bus));
   }
   select_cores(balanced_core);
@@ -149,6 +151,27 @@ bool TwoCoreSupervisor::add_currents(const BusMeasurement& bus,
     }
   }
   return true;
+}
+
+/// Must precede the update of `differentials_`, whose state is equal until an open breaker's CT has a current.
+void TwoCoreSupervisor::update_connected_differentials(bool is_skewed_onset) {
+  const TerminalSet isolated = current_check_.get_isolated_breakers();
+  if (isolated.none()) {
+    connected_differentials_.reset();
+    return;
+  }
+  if (!connected_differentials_) {
+    connected_differentials_ = differentials_;
+  }
+  std::size_t connected_count = 0;
+  for (std::size_t position = 0; position < cts_.size(); ++position) {
+    if (!isolated[position]) {
+      connected_cts_[connected_count++] = cts_[position];
+    }
+  }
+  for (BusDifferential& set : *connected_differentials_) {
+    set.add_sample(std::span(connected_cts_).first(connected_count), voltage_, is_skewed_onset);
+  }
 }
 
 void TwoCoreSupervisor::select_cores(std::optional<std::size_t> balanced_core) {
@@ -273,6 +296,11 @@ void TwoCoreSupervisor::update_verdict(PhaseSet fault_current_phases) {
     return;
   }
   may_be_faulted_ |= voltage_.is_disturbed();
+  if (connected_differentials_) {
+    for (const BusDifferential& set : *connected_differentials_) {
+      fault_current_phases &= set.get_operating_phases();
+    }
+  }
   const auto& [first, second] = differentials_;
   // Each set may hold a failed core, and saturation by the through current then unbalances the right mixture too.
   const bool may_both_sets_be_wrong = (first.may_be_external() || second.may_be_external()) &&

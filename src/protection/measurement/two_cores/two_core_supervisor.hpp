@@ -56,6 +56,7 @@ class TwoCoreSupervisor {
   };
 
   bool add_currents(const BusMeasurement& bus, std::span<const TerminalMeasurement* const> measurements);
+  void update_connected_differentials(bool is_skewed_onset);
   void select_cores(std::optional<std::size_t> balanced_core);
   bool are_cores_settled() const;
   bool are_breakers_open() const;
@@ -74,6 +75,11 @@ class TwoCoreSupervisor {
   std::vector<CtMonitor> cts_;
   std::vector<Terminal> terminals_;
   std::array<BusDifferential, kCoreCount> differentials_;
+  /// The same without the CTs of BusCurrentCheck::get_isolated_breakers(), while there are any. The current of an end
+  /// fault unbalances the onset in `differentials_`, although it may pass through the other CTs and saturate them.
+  std::optional<std::array<BusDifferential, kCoreCount>> connected_differentials_;
+  /// Their input. Only the first elements are in use.
+  std::vector<CtMonitor> connected_cts_;
   BusCurrentCheck current_check_;
   SkewEvidence skew_;
   TerminalSet foreign_terminals_;
