@@ -93,7 +93,7 @@ struct TerminalMeasurement : CoreMeasurement {
   bool has_position = true;
   /// Bit `index`: a valid position input reads TerminalConfig::disconnectors[`index`] as open.
   std::uint8_t open_disconnectors = 0;
-  /// Bit `index`: that disconnector has no input, or its position is missing, invalid or intermediate.
+  /// Bit `index`: that disconnector's input is missing, invalid or intermediate. One without an input counts as closed.
   std::uint8_t unknown_disconnectors = 0;
   /// In a double busbar, StationMonitor sets it to the index of the busbar whose VT the terminal uses.
   std::optional<std::uint32_t> voltage_bus_index;

@@ -6,6 +6,7 @@
 #include "platform/adapters/comtrade/comtrade_reader.hpp"
 #include "platform/adapters/comtrade/comtrade_writer.hpp"
 #include "platform/adapters/comtrade/replay_source.hpp"
+#include "platform/adapters/iec61850/goose_position_source.hpp"
 #include "platform/adapters/merging_unit.hpp"
 #include "support/temporary_directory.hpp"
 
@@ -259,6 +260,25 @@ TEST(ReplaySourceTest, HoldsTheFirstPhasorsThenFollowsTheRecordToItsEnd) {
   EXPECT_THAT(
       [&] { ReplaySource(make_test_station(), config, {"feeder"}, record); },
       testing::ThrowsMessage<InputError>(testing::HasSubstr(R"(channel 2 has the unit "A"; expected V or kV)")));
+}
+
+TEST(ReplaySourceTest, DisconnectorWithoutAnInputCountsAsClosed) {
+  ComtradeRecord record{.analog_channels = {{.unit = "kV"}, {.unit = "A"}}};
+  for (Duration offset{}; offset <= 50ms; offset += 250us) {
+    record.sample_offsets.push_back(offset);
+    record.analog_channels[0].values.push_back(0);
+    record.analog_channels[1].values.push_back(0);
+  }
+  SubstationConfig station = make_test_station();
+  station.terminals[0].disconnectors = {{"Q1"}, {"Q2"}};
+  const ComtradeReplayConfig config{.start_unix_s = 1'700'000'000,
+                                    .inputs = {{{.bus = "bus"}, {1, 1, 1}}, {{.terminal = "line"}, {2, 2, 2}}}};
+  const auto replay = std::make_shared<ReplaySource>(station, config, std::vector<std::string>{"feeder"}, record);
+  // No position of Q2 has arrived.
+  GoosePositionSource source(station, {{.gocb_ref = "bay", .disconnector = "Q2"}}, replay);
+  const TerminalMeasurement& line = source.read_measurement(Timestamp{1'699'999'999s})->terminals[0];
+  EXPECT_EQ(line.open_disconnectors, 0);
+  EXPECT_EQ(line.unknown_disconnectors, 0b10);
 }
 
 TEST(ReplaySourceTest, ReadsASecondCoreFromOtherChannels) {

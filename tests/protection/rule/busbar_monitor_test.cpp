@@ -181,6 +181,15 @@ TEST_F(BusbarMonitorTest, OnlyTheSuspectBaysOwnPositionsEndTheSuspicionOfItsTran
   EXPECT_FALSE(records[0].has_flag(TerminalFlag::bus_faulted));
 }
 
+TEST_F(BusbarMonitorTest, BusbarsWithoutSelectorInputsTripAsOneBus) {
+  open_disconnectors = {};
+  run_ticks(100, kLoads);
+  EXPECT_FALSE(monitor.lacks_positions(ZoneId{0}));
+  EXPECT_TRUE(run_first_busbar_fault());
+  // Only the coupler.
+  EXPECT_EQ(records[0].omitted_breakers.mask, 0b10000);
+}
+
 TEST_F(BusbarMonitorTest, ZoneLacksPositionsWhileThoseOfSeveralBaysAreUnknown) {
   open_disconnectors[0] = 0;
   unknown_disconnectors[0] = 0b11;

@@ -23,7 +23,7 @@ MeasurementAssembler::MeasurementAssembler(const SubstationConfig& substation, c
                                            const TickEstimator& estimator)
     : rotation_(rotation) {
   measurement_.buses.resize(substation.buses.size());
-  measurement_.terminals.resize(substation.terminals.size(), kTerminalWithoutPositions);
+  measurement_.terminals.resize(substation.terminals.size(), {.has_position = false});
   for (const Waveform& waveform : waveforms) {
     inputs_.push_back(make_input(substation, waveform, estimator));
   }
