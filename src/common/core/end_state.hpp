@@ -18,6 +18,26 @@ enum class FailureSide : std::uint8_t {
   omitted,
 };
 
+/// What the CT of a branch's terminal shows about its breaker. "Recently" is the time that the checkpoints span.
+enum class Conduction : std::uint8_t {
+  /// A current has flowed without a recent pause. Also in the records of releases up to 0.7.0, and of an open breaker.
+  steady,
+  /// The same, and the element's shunts can explain that current or its change.
+  passive,
+  /// No current flows, but a valid position reads closed at a bus that was live, and no fault current has just ended.
+  idle_and_closed,
+  /// No current flows, so the breaker may be open although it does not read so.
+  idle,
+  /// The current has recently begun.
+  resumed,
+  /// The same, too recently for the voltages' phasors to be compared.
+  rising,
+  /// The same, while the phasors of all ends still hold the load that preceded the pause.
+  resumed_after_load,
+  /// It has recently begun again, after the breaker interrupted the current of a fault in front of it.
+  resumed_after_fault,
+};
+
 /// A terminal's relation to the switchgear at its end of a line or transformer.
 struct EndState {
   static constexpr double kChangeUnitsPerPu = 200;
@@ -36,11 +56,12 @@ struct EndState {
   /// The element has two ends, and this one passes more than the element's shunts can take.
   bool has_through_current = false;
   /// While the terminal is disturbed: the change of its voltage, without zero sequence. Unless `is_coupled`, it is
-  /// a bound for the whole element, if that is connected.
+  /// a bound for the whole element, if that is connected. Without `number`, it is 0 with Conduction::steady.
   std::uint8_t voltage_change = 0;
   /// How far the positive sequence is under 1 pu. Without TerminalFlag::breaker_failed, it is such a bound too.
   std::uint8_t voltage_dip = 0;
-  /// Only with TerminalFlag::breaker_failed: for this terminal, and for the opposite one.
+  /// With TerminalFlag::breaker_failed: for this terminal, and for the opposite one. Otherwise their four bits hold
+  /// TerminalRecord::get_conduction(), because a further field would change the format of stored records.
   std::array<FailureSide, 2> failure_sides{};
 
   bool operator==(const EndState&) const = default;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cmath>
 #include <numbers>
 
 #include "common/core/measurement.hpp"
@@ -61,6 +62,12 @@ double estimate_max_charging_pu(double reactance_pu, double base_kv) {
   // The square of a line's surge impedance is its reactance over its susceptance.
   return std::clamp(reactance_pu * base_ohm, 0.0, kMaxLineReactanceOhm) * base_ohm /
          (kMinSurgeImpedanceOhm * kMinSurgeImpedanceOhm);
+}
+
+double bound_series_impedance(const TerminalConfig& terminal) {
+  constexpr double kMaxElementImpedancePu = 0.5;
+  return terminal.impedance ? std::hypot(terminal.impedance->resistance_pu, terminal.impedance->reactance_pu)
+                            : kMaxElementImpedancePu;
 }
 
 double get_unknown_charging_pu(const TerminalConfig& terminal, double base_kv) {

@@ -28,6 +28,9 @@ CurrentThresholds derive_thresholds_pu(const TerminalConfig& terminal, double ba
 /// Returns the largest total charging susceptance of an overhead line with that series reactance.
 double estimate_max_charging_pu(double reactance_pu, double base_kv);
 
+/// Returns the magnitude of TerminalConfig::impedance, or a bound if that is not configured.
+double bound_series_impedance(const TerminalConfig& terminal);
+
 /// Returns TerminalConfig::unknown_charging_pu or its default.
 double get_unknown_charging_pu(const TerminalConfig& terminal, double base_kv);
 

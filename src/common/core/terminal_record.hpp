@@ -289,6 +289,17 @@ struct TerminalRecord {
   void set_flag(TerminalFlag flag, bool value = true) {
     flags = value ? flags | to_underlying(flag) : flags & ~to_underlying(flag);
   }
+  Conduction get_conduction() const {
+    const auto [low, high] = end.failure_sides;
+    return has_flag(TerminalFlag::breaker_failed)
+               ? Conduction::steady
+               : static_cast<Conduction>(to_underlying(low) | to_underlying(high) << 2U);
+  }
+  /// Requires that TerminalFlag::breaker_failed has its final value, and discards the sides of a failure.
+  void set_conduction(Conduction conduction) {
+    const unsigned bits = has_flag(TerminalFlag::breaker_failed) ? 0 : to_underlying(conduction);
+    end.failure_sides = {static_cast<FailureSide>(bits & 3U), static_cast<FailureSide>(bits >> 2U)};
+  }
   bool is_usable() const { return !has_flag(TerminalFlag::bad_quality); }
   /// Returns whether a reading of the terminal's bus section was invalid, so that the record cannot pick up.
   /// A valid reading of bad quality has another flag or a `bus_age_ms` above 0.

@@ -23,8 +23,6 @@ constexpr double kMinDipPu = 0.1;
 constexpr double kMinPoleCurrentPu = 0.05;
 /// The signs of saturation can lag its first error by a tick.
 constexpr int kMinInfeedCount = 2;
-/// Bounds an impedance that is not configured.
-constexpr double kMaxElementImpedancePu = 0.5;
 
 /// Returns whether some choice of cores makes the sum of `currents` less than `tolerance_pu` plus `error_ratio` of the
 /// largest.
@@ -128,9 +126,7 @@ EndMonitor::EndMonitor(const SubstationConfig& config) : terminals_(config.termi
           const double base_kv = get_base_kv(config, terminal);
           end.terminals.push_back(index);
           end.buses.push_back(terminals_[index].bus_index);
-          end.impedance_pu = terminal.impedance
-                                 ? std::hypot(terminal.impedance->resistance_pu, terminal.impedance->reactance_pu)
-                                 : kMaxElementImpedancePu;
+          end.impedance_pu = bound_series_impedance(terminal);
           end.has_disconnector |= terminal.has_line_disconnector();
           end.noise_pu += derive_thresholds_pu(terminal, base_kv).pickup;
           end.shunt_pu += kShuntMargin * static_cast<double>(zone.get_ends().size()) *
@@ -275,14 +271,15 @@ EndState EndMonitor::make_state(std::size_t terminal_index, const Measurement& m
                                 const TerminalRecord& record) const {
   const Terminal& terminal = terminals_[terminal_index];
   if (!terminal.end_index) {
-    return {};
+    return record.end;
   }
   const History& history = histories_[*terminal.end_index];
   EndState state{.number = ends_[*terminal.end_index].number,
                  .is_isolated = history.is_idle && history.reads_open,
                  .is_unproven = history.is_idle && !history.reads_open,
                  .is_coupled = history.is_coupled,
-                 .has_through_current = history.has_through_current};
+                 .has_through_current = history.has_through_current,
+                 .failure_sides = record.end.failure_sides};
   if (record.is_unmeasured()) {
     state.voltage_dip = EndState::kMaxDip;
   } else if (record.has_flag(TerminalFlag::breaker_closed)) {

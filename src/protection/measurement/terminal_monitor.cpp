@@ -34,6 +34,9 @@ constexpr double kLoadFifthHarmonicShare = 0.02;
 constexpr double kInducedCurrentMargin = 1.5;
 /// The sum of such shunt currents over a line's ends stays under the reporting threshold.
 constexpr double kNegligibleShuntPu = 0.1;
+/// An end supplies the shunts of both if the other is open. The rest is a margin.
+constexpr double kMaxShuntShares = 2.5;
+constexpr double kMinLiveVoltagePu = 0.8;
 
 /// Returns the part of a transformer's magnetizing current that the bound for inrush does not cover. A fault's first
 /// cycle leaks less into the fifth harmonic than into the second, so this does not delay its trip.
@@ -108,6 +111,7 @@ TerminalMonitor::TerminalMonitor(const SubstationConfig& config, const TerminalC
       breaker_(config.measurement.breaker_failure_timeout, thresholds_pu_),
       sampler_(config.frequency_hz),
       switching_bound_(find_line_impedance(terminal)),
+      impedance_pu_(bound_series_impedance(terminal)),
       is_transformer_(terminal.kind == TerminalKind::transformer),
       has_line_shunt_(!is_transformer_ && compensator_.get_shunt_error_bound(kMaxVoltagePu) *
                                                   static_cast<double>(find_end_terminals(config, terminal.id).size()) >
@@ -134,6 +138,7 @@ TerminalMonitor::TerminalMonitor(const SubstationConfig& config, const TerminalC
                                       get_checkpoint_count(zone.alternate_settings.value_or(zone.settings)));
     }
   }
+  conduction_ = {thresholds_pu_.pickup, kCheckpointInterval * static_cast<int>(checkpoint_capacity_)};
 }
 
 bool TerminalMonitor::on_trip(const Window& window, Timestamp time, TripPhases phases,
@@ -224,10 +229,9 @@ void TerminalMonitor::update_record(const TerminalInput& input, TerminalRecord& 
       detect_reverse_inception(current_step, bus) |
       (direction == Direction::reverse ? detect_fault_infeed(superimposed_current, bus) : PhaseSet{});
   record.samples.reset();
-  record.end.voltage_change = has_zone_ends_ && is_disturbed(direction)
-                                  ? encode_voltage_change(get_aerial_magnitude(bus.superimposed_voltage))
-                                  : 0;
+  record.end = {};
   if (element_zone_) {
+    update_end_state(input, is_disturbed(direction), overcurrent.any(), record);
     update_switching_bound(input, current_step);
     sampler_.add_tick(input, compensator_);
     if (measurement.has_samples && has_current_change(record.direction)) {
@@ -348,6 +352,37 @@ void TerminalMonitor::update_since(Tick tick, Direction direction, TerminalRecor
   record.monitor_state.has_failure_timer = breaker_.has_timer() && !trip.is_shadow;
   record.monitor_state.is_from_trip_input = trip.is_from_input;
   record.since_age_ms = encode_age(tick, failure_start.value_or(window_start.value_or(direction_since_)));
+}
+
+/// Sets the conduction and the voltage's change. EndMonitor adds the other fields in a zone with ZoneConfig::ends.
+void TerminalMonitor::update_end_state(const TerminalInput& input, bool is_picked_up, bool has_overcurrent,
+                                       TerminalRecord& record) {
+  const BusConditions& bus = input.bus;
+  const bool was_bus_live =
+      !bus.has_failed_vt &&
+      get_min_magnitude(subtract_phasors(bus.sample.voltage, bus.superimposed_voltage)) > kMinLiveVoltagePu;
+  Conduction conduction = conduction_.add_reading(
+      bus.sample.tick, input.measurement, has_overcurrent && record.direction == Direction::forward, was_bus_live);
+  double voltage_change_pu = 0;
+  if (is_picked_up) {
+    const ThreePhase change = subtract_phasors(input.measurement.current, input.reference_current);
+    const auto is_shunt_current = [&](const ThreePhase& current, double voltage_pu) {
+      return get_max_magnitude(current) < kMaxShuntShares * compensator_.get_shunt_error_bound(voltage_pu);
+    };
+    if (conduction == Conduction::steady &&
+        (record.direction == Direction::weak_infeed || is_shunt_current(input.measurement.current, kMaxVoltagePu) ||
+         is_shunt_current(change, get_max_magnitude(bus.superimposed_voltage)))) {
+      conduction = Conduction::passive;
+    }
+    // An end that feeds nothing adds the drop that its current could cause.
+    const bool is_passive = conduction < Conduction::resumed && !has_zone_ends_;
+    if (has_zone_ends_ || conduction != Conduction::steady) {
+      voltage_change_pu = get_aerial_magnitude(bus.superimposed_voltage) +
+                          (is_passive ? impedance_pu_ * get_aerial_magnitude(change) : 0);
+    }
+  }
+  record.end.voltage_change = encode_voltage_change(voltage_change_pu);
+  record.set_conduction(record.direction == Direction::open ? Conduction::steady : conduction);
 }
 
 void TerminalMonitor::update_switching_bound(const TerminalInput& input, const ThreePhase& current_step) {

@@ -3,6 +3,7 @@
 #include "common/core/config.hpp"
 #include "protection/measurement/breaker_monitor.hpp"
 #include "protection/measurement/bus_sample.hpp"
+#include "protection/measurement/conduction_tracker.hpp"
 #include "protection/measurement/current_compensator.hpp"
 #include "protection/measurement/current_sampler.hpp"
 #include "protection/measurement/inception_tracker.hpp"
@@ -97,6 +98,7 @@ class TerminalMonitor {
   PhaseSet detect_reverse_inception(const ThreePhase& current_step, const BusConditions& bus);
   PhaseSet detect_overcurrent(const BusConditions& bus, const TerminalMeasurement& measurement, double current_pu,
                               bool is_disturbed);
+  void update_end_state(const TerminalInput& input, bool is_picked_up, bool has_overcurrent, TerminalRecord& record);
   void update_switching_bound(const TerminalInput& input, const ThreePhase& current_step);
   void update_currents(const TerminalInput& input, std::uint8_t overcurrent_phases, TerminalRecord& record);
 
@@ -105,10 +107,13 @@ class TerminalMonitor {
   /// Of the record's phasors.
   int min_exponent_;
   BreakerMonitor breaker_;
+  ConductionTracker conduction_;
   InceptionTracker inceptions_;
   MaskingMonitor masking_monitor_;
   CurrentSampler sampler_;
   ShuntSwitchingBound switching_bound_;
+  /// See bound_series_impedance().
+  double impedance_pu_;
   double tap_error_pu_ = 0;
   bool is_transformer_;
   bool has_line_shunt_;

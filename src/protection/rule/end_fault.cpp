@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "protection/rule/breaker_selection.hpp"
+#include "protection/rule/instant_currents.hpp"
 #include "protection/rule/two_core_check.hpp"
 
 namespace wabp {
@@ -10,13 +11,66 @@ namespace {
 
 bool reads_closed(const TerminalRecord* record) { return record->has_flag(TerminalFlag::breaker_closed); }
 
-/// A current before the fault proves that the breaker is closed, whatever its position reads.
-bool has_idle_checkpoint(const ZoneSettings& settings, const TerminalRecord& record) {
-  return std::ranges::any_of(record.checkpoints, [&](const Checkpoint& checkpoint) {
-    return checkpoint.is_usable() && std::ranges::all_of(std::array{0, 1, 2}, [&](std::size_t phase) {
-             return 1000 * compute_magnitude(decode_phase(checkpoint.currents, phase)) <
-                    settings.pickup_milli_pu * kCurrentUnitsPerPu;
-           });
+std::int64_t compute_largest_current(const Checkpoint& checkpoint) {
+  return std::max({compute_magnitude(decode_phase(checkpoint.currents, 0)),
+                   compute_magnitude(decode_phase(checkpoint.currents, 1)),
+                   compute_magnitude(decode_phase(checkpoint.currents, 2))});
+}
+
+bool has_new_current(const TerminalRecord& record) {
+  const Conduction conduction = record.get_conduction();
+  return conduction == Conduction::rising || conduction == Conduction::resumed ||
+         conduction == Conduction::resumed_after_load;
+}
+
+std::int64_t get_idle_current_limit(const ZoneSettings& settings) {
+  return std::int64_t{settings.pickup_milli_pu} * kCurrentUnitsPerPu / 1000;
+}
+
+bool is_checkpoint_faulted(const ZoneSettings& settings, ZoneRecords records, std::size_t index) {
+  const auto is_usable = [index](const TerminalRecord* record) {
+    return index < record->checkpoints.size() && record->checkpoints[index].is_usable();
+  };
+  return std::ranges::all_of(records, is_usable) &&
+         make_checkpoint_differential(settings, records, index).exceeds_threshold(100);
+}
+
+/// A current without a pause proves that the breaker is closed, whatever its position reads. So does one that returns
+/// to the zone's own fault, as in a restrike.
+bool has_recent_pause(const ZoneSettings& settings, ZoneRecords records, const TerminalRecord& record) {
+  const Conduction conduction = record.get_conduction();
+  if (has_new_current(record)) {
+    return true;
+  }
+  bool has_idle_checkpoint = false;
+  for (std::size_t index = 0; index < record.checkpoints.size(); ++index) {
+    const Checkpoint& checkpoint = record.checkpoints[index];
+    if (checkpoint.is_usable() && compute_largest_current(checkpoint) < get_idle_current_limit(settings)) {
+      has_idle_checkpoint = true;
+    } else if (has_idle_checkpoint && conduction == Conduction::resumed_after_fault &&
+               is_checkpoint_faulted(settings, records, index)) {
+      return false;
+    }
+  }
+  return has_idle_checkpoint;
+}
+
+/// Returns whether another end that is closed and feeds nothing is less disturbed than `record`, and so is not
+/// connected to it. An end that may be open proves nothing, because the element may be closing onto its own fault.
+bool has_separate_live_end(ZoneRecords records, const TerminalRecord& record) {
+  return std::ranges::any_of(records, [&](const TerminalRecord* other) {
+    if (other == &record || (other->end.number != 0 && other->end.number == record.end.number) ||
+        !reads_closed(other) || other->has_flag(TerminalFlag::instrument_failed) || other->end.is_isolated) {
+      return false;
+    }
+    const Conduction conduction = other->get_conduction();
+    const bool is_passive =
+        conduction == Conduction::passive || conduction == Conduction::idle_and_closed ||
+        (conduction == Conduction::steady && (other->direction == Direction::none || other->end.number != 0));
+    // Until the phasors have settled enough, the voltages can neither prove nor refute that.
+    return record.get_conduction() == Conduction::resumed_after_load ||
+           (is_passive &&
+            (record.get_conduction() == Conduction::rising || is_voltage_change_smaller(other->end, record.end)));
   });
 }
 
@@ -34,9 +88,22 @@ bool may_breaker_be_open(const ZoneSettings& settings, ZoneRecords records, cons
   if (record.direction == Direction::open || record.has_flag(TerminalFlag::tripped)) {
     return false;
   }
-  return (reads_closed(&record) ? has_independent_sibling(records, record)
+  return (reads_closed(&record) ? has_independent_sibling(records, record) ||
+                                      (has_new_current(record) && has_separate_live_end(records, record))
                                 : std::ranges::any_of(records, reads_closed)) &&
-         has_idle_checkpoint(settings, record);
+         has_recent_pause(settings, records, record);
+}
+
+/// Returns whether the sum of `others` may be the load that the breaker of `record` has just interrupted.
+bool may_be_decaying_load(const ZoneSettings& settings, ZoneRecords others, const TerminalRecord& record) {
+  std::int64_t load_current = 0;
+  for (const Checkpoint& checkpoint : record.checkpoints) {
+    load_current = std::max(load_current, checkpoint.is_usable() ? compute_largest_current(checkpoint) : 0);
+  }
+  return record.get_conduction() == Conduction::resumed_after_load &&
+         std::ranges::all_of(std::array{0, 1, 2}, [&](std::size_t phase) {
+           return compute_magnitude(sum_phase(others, phase)) < load_current + get_idle_current_limit(settings);
+         });
 }
 
 /// An open position is overruled only by a differential of the other CTs that operates, and a closed one only if they
@@ -50,6 +117,9 @@ bool is_fed_only_through(const ZoneSettings& settings, ZoneRecords records, cons
   }
   StaticVector<const TerminalRecord*, kMaxZoneTerminals> others(records.begin(), records.end());
   std::ranges::replace(others, &record, &idle);
+  if (may_be_decaying_load(settings, as_span(others), record)) {
+    return true;
+  }
   if (reads_closed(&record)) {
     return is_part_balanced(settings, as_span(others));
   }

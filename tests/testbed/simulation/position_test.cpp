@@ -127,24 +127,47 @@ TEST_F(PositionFault, EndFaultOfALineOutOfServiceIsClearedByTheBreakerFailureSta
 }
 
 TEST_F(PositionFault, EndFaultOfASingleBreakerWithoutAPositionSparesTheFarEnd) {
+  for (const char* keys : {"", "grid.waveforms = true", "protection.trip_delay_ms = 100"}) {
+    for (const auto& [bus, breaker] :
+         {std::pair("BEL400", "BEL-CAR at BEL400"), std::pair("EAS230", "BEL-EAS at EAS230"),
+          std::pair("BEL400", "ASH-BEL-2 at BEL400"), std::pair("BEL400", "BEL-AT1 at BEL400")}) {
+      SCOPED_TRACE(fmt::format("{}, {}", breaker, keys));
+      scenario_keys = keys;
+      simulate_events({format_switching(100, breaker, "open"), format_failure("missing_position", breaker)},
+                      fmt::format("element_name = '{}', end_fault_breaker_name = '{}'", bus, breaker));
+      expect_refusal();
+    }
+  }
+}
+
+TEST_F(PositionFault, LineWhoseOpenFarEndDoesNotReadOpenTrips) {
+  const std::string far_opening = format_switching(100, "BEL-CAR at CAR400", "open");
+  for (const char* kind : {"wrong_position", "missing_position"}) {
+    simulate_events({far_opening, format_failure(kind, "BEL-CAR at CAR400")}, "element_name = 'BEL-CAR'");
+    EXPECT_EQ(outcome, FaultOutcome::on_time) << kind;
+  }
+  // Closed onto the fault, in a grid without position inputs.
   simulate_events(
-      {format_switching(100, "BEL-CAR at BEL400", "open"), format_failure("missing_position", "BEL-CAR at BEL400")},
-      "element_name = 'BEL400', end_fault_breaker_name = 'BEL-CAR at BEL400'");
-  EXPECT_THAT(tripped_breakers,
-              has_known_bug("an end fault trips the line of an open breaker that does not read open", IsEmpty(),
-                            UnorderedElementsAre("BEL-CAR at BEL400", "BEL-CAR at CAR400")));
+      {far_opening, format_failure("missing_position", "BEL-CAR at CAR400"),
+       format_switching(100, "BEL-CAR at BEL400", "open"), format_failure("missing_position", "BEL-CAR at BEL400"),
+       format_switching(600, "BEL-CAR at BEL400", "closed")},
+      "element_name = 'BEL-CAR'");
+  EXPECT_EQ(outcome, FaultOutcome::on_time);
+  EXPECT_THAT(violations, IsEmpty());
 }
 
 TEST_F(PositionFault, EndFaultJustAfterTheOpeningSparesTheFarEnd) {
-  const auto simulate_opening = [&](int at_ms) {
-    simulate_events({format_switching(at_ms, "BEL-CAR at BEL400", "open", 5)},
-                    "element_name = 'BEL400', end_fault_breaker_name = 'BEL-CAR at BEL400'");
-  };
-  simulate_opening(500);
-  expect_refusal();
-  simulate_opening(575);
-  EXPECT_THAT(tripped_breakers, has_known_bug("an end fault just after the opening trips the line", IsEmpty(),
-                                              UnorderedElementsAre("BEL-CAR at BEL400", "BEL-CAR at CAR400")));
+  for (const char* keys : {"", "grid.waveforms = true"}) {
+    for (const int at_ms : {500, 575, 590}) {
+      for (const int position_delay_ms : {5, 60}) {
+        SCOPED_TRACE(fmt::format("opening at {} ms, position after {} ms, {}", at_ms, position_delay_ms, keys));
+        scenario_keys = keys;
+        simulate_events({format_switching(at_ms, "BEL-CAR at BEL400", "open", position_delay_ms)},
+                        "element_name = 'BEL400', end_fault_breaker_name = 'BEL-CAR at BEL400'");
+        expect_refusal();
+      }
+    }
+  }
 }
 
 TEST_F(PositionFault, LightlyLoadedLineWithOneInfeedTripsBehindABreakerThatWronglyReadsOpen) {

@@ -144,6 +144,7 @@ bool TwoCoreSupervisor::add_currents(const BusMeasurement& bus,
     TerminalMeasurement& reading = terminals_[position].reading;
     static_cast<CoreMeasurement&>(reading) = cts_[position].get_preferred_core().get_reading();
     reading.is_breaker_closed = measurements[position]->is_breaker_closed;
+    reading.has_position = measurements[position]->has_position;
     reading.is_metered = measurements[position]->is_metered;
     reading.second_core.reset();
     if (cts_[position].has_disagreement()) {
