@@ -122,13 +122,7 @@ void BusMonitor::update_records(const Measurement& measurement, bool is_clock_go
                              (is_mismatch_unconfirmed_ && is_mismatch_in_filter_only(sample_));
   if (!is_valid) {
     for (Terminal& terminal : terminals_) {
-      TerminalRecord& record = records[terminal.index];
-      record = {.terminal = record.terminal,
-                .flags = to_underlying(TerminalFlag::bad_quality),
-                .checkpoints = record.checkpoints};
-      if (terminal.index < measurement.terminals.size()) {
-        terminal.monitor.update_invalid_record(tick, measurement.terminals[terminal.index], record);
-      }
+      invalidate_record(measurement, terminal, records[terminal.index]);
     }
     return;
   }
@@ -143,6 +137,10 @@ void BusMonitor::update_records(const Measurement& measurement, bool is_clock_go
   for (std::size_t position = 0; position < terminals_.size(); ++position) {
     Terminal& terminal = terminals_[position];
     TerminalRecord& record = records[terminal.index];
+    if (tick < terminal.reference_tick) {
+      invalidate_record(measurement, terminal, record);
+      continue;
+    }
     const ThreePhase& current = sample_.currents[position];
     if (terminal.monitor.get_checkpoint_capacity() > get_checkpoint_count({})) {
       references_.discard_cleared_currents(sample_, position);
@@ -168,6 +166,15 @@ void BusMonitor::update_records(const Measurement& measurement, bool is_clock_go
     } else {
       update_terminal_record(position, input, record);
     }
+  }
+}
+
+void BusMonitor::invalidate_record(const Measurement& measurement, Terminal& terminal, TerminalRecord& record) {
+  record = {.terminal = record.terminal,
+            .flags = to_underlying(TerminalFlag::bad_quality),
+            .checkpoints = record.checkpoints};
+  if (terminal.index < measurement.terminals.size()) {
+    terminal.monitor.update_invalid_record(measurement.tick, measurement.terminals[terminal.index], record);
   }
 }
 
@@ -217,7 +224,8 @@ void BusMonitor::advance_checkpoints(Tick tick, std::span<TerminalRecord> record
   }
 }
 
-/// Returns false if any reading is invalid, because the bus sum then cannot supervise the other CTs.
+/// Returns false if any reading is invalid, because the bus sum then cannot supervise the other CTs. Those with two
+/// cores do without it once the terminal is unmeasured.
 bool BusMonitor::read_sample(const Measurement& measurement) {
   if (bus_index_ >= measurement.buses.size() || !measurement.buses[bus_index_].is_valid || !read_cores(measurement)) {
     return false;
@@ -228,10 +236,18 @@ bool BusMonitor::read_sample(const Measurement& measurement) {
   sample_.mismatch = {};
   sample_.restraint_pu = 0;
   sample_.is_from_waveforms = false;
-  sample_.has_unmetered_feeder = is_junction_;
+  const TerminalSet unmeasured = has_two_cores_ ? two_cores_.get_unmeasured_terminals() : TerminalSet{};
+  const bool lacks_current = is_junction_ || unmeasured.any();
+  sample_.has_unmetered_feeder = lacks_current;
   for (std::size_t position = 0; position < terminals_.size(); ++position) {
     const TerminalMeasurement& reading = get_reading(measurement, position);
     readings_[position] = &reading;
+    if (unmeasured[position]) {
+      sample_.currents[position] = sample_.tick_currents[position] = {};
+      terminals_[position].reference_tick = last_reference_tick_ =
+          get_checkpoint_tick(sample_.tick) + kCheckpointInterval * static_cast<int>(get_history_length(terminals_));
+      continue;
+    }
     if (!reading.is_valid || !std::isfinite(reading.second_harmonic_pu + sum_norms(reading.tick_current))) {
       return false;
     }
@@ -245,7 +261,7 @@ bool BusMonitor::read_sample(const Measurement& measurement) {
   }
   const double magnitude_pu =
       std::sqrt(sum_norms(sample_.voltage) + sum_norms(sample_.mismatch)) + sample_.restraint_pu;
-  sample_.mismatch = is_junction_ ? ThreePhase{} : sample_.mismatch;
+  sample_.mismatch = lacks_current ? ThreePhase{} : sample_.mismatch;
   sample_.mismatch_pu = get_max_magnitude(sample_.mismatch);
   return magnitude_pu < kMaxReadingPu;
 }
@@ -305,7 +321,8 @@ std::uint16_t BusMonitor::update_bus_age(std::uint8_t flags) {
   const Tick tick = sample_.tick;
   const TerminalRecord record{.flags = flags};
   const bool has_skipped_tick = std::exchange(last_valid_tick_, tick) != tick - 1ms;
-  if (record.has_flag(TerminalFlag::bus_unbalanced) || record.is_degraded() || has_skipped_tick) {
+  if (record.has_flag(TerminalFlag::bus_unbalanced) || record.is_degraded() || has_skipped_tick ||
+      tick < last_reference_tick_) {
     balanced_after_ = tick;
   }
   if (record.has_flag(TerminalFlag::bus_unbalanced)) {

@@ -43,6 +43,8 @@ class BusMonitor {
     /// In SubstationConfig::terminals.
     std::size_t index = 0;
     TerminalMonitor monitor;
+    /// Before this tick, a reference lacks its current because it was unmeasured.
+    Tick reference_tick{};
   };
 
   static std::vector<Terminal> make_terminals(const SubstationConfig& config, const BusConfig& bus);
@@ -50,6 +52,7 @@ class BusMonitor {
 
   const TerminalMeasurement& get_reading(const Measurement& measurement, std::size_t position) const;
   void update_terminal_record(std::size_t position, TerminalInput& input, TerminalRecord& record);
+  static void invalidate_record(const Measurement& measurement, Terminal& terminal, TerminalRecord& record);
   bool read_cores(const Measurement& measurement);
   bool read_sample(const Measurement& measurement);
   void advance_checkpoints(Tick tick, std::span<TerminalRecord> records);
@@ -90,6 +93,8 @@ class BusMonitor {
   int load_without_voltage_count_ = 0;
   /// The bays of a double busbar that are on another busbar than the VT.
   TerminalSet foreign_terminals_;
+  /// The latest Terminal::reference_tick.
+  Tick last_reference_tick_;
   bool is_coupled_zone_unbalanced_ = false;
 };
 

@@ -1,5 +1,4 @@
 #include "node/area_harness/area_harness.hpp"
-#include "support/expected_failure.hpp"
 
 namespace wabp {
 namespace {
@@ -40,16 +39,26 @@ class FailedBay : public testing::Test, protected AreaHarness {
   Host& station = get_host(get_terminal(plan, line_terminal).substation);
 };
 
-// See journal/bugs/invalid-bay-blinds-its-bus-section.md.
 TEST_F(FailedBay, InvalidCoresLeaveTheOtherLinesProtected) {
   run_for(5s);
   set_bay_reading({.is_valid = false});
-  const Timestamp failed_at = now;
   run_for(1500ms);
-  const bool is_refused = std::ranges::count(list_refusal_reasons(failed_at), RefusalReason::bad_quality) > 0;
-  EXPECT_THAT(std::pair(count_faults_cleared_by(TripOrigin::wabp), is_refused),
-              has_known_bug("a bay without a valid core blinds every line of its bus section",
-                            testing::Pair(1U, testing::_), testing::Pair(0U, true)));
+  EXPECT_EQ(count_faults_cleared_by(TripOrigin::wabp), 1);
+}
+
+TEST_F(FailedBay, CoresThatReturnUnderLoadCauseNoTripAndNoRefusal) {
+  run_for(2s);
+  const Timestamp failed_at = now;
+  for (const Duration outage : {Duration{20ms}, Duration{130ms}, Duration{700ms}}) {
+    set_bay_reading({.is_valid = false});
+    run_for(outage);
+    station.alter_measurement = {};
+    run_for(500ms);
+  }
+  EXPECT_EQ(count_remote_trips(), 0);
+  EXPECT_THAT(list_refusal_reasons(failed_at), testing::IsEmpty());
+  run_for(2200ms);
+  EXPECT_EQ(count_faults_cleared_by(TripOrigin::wabp), 1);
 }
 
 TEST_F(FailedBay, ReplacementBesideAnOpenCtAddsNoRefusal) {

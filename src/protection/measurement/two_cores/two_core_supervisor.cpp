@@ -12,6 +12,8 @@ namespace {
 constexpr std::chrono::milliseconds kMismatchResetTime = 10ms;
 /// From the closed status to the onset of the last pole.
 constexpr std::chrono::milliseconds kMaxPoleScatter = 15ms;
+/// A shorter gap in a CT's readings suspends the whole bus section, which keeps its references and its verdict.
+constexpr int kMaxGapTickCount = (kMaxReferenceAge + kCheckpointInterval).count();
 constexpr double kBlockedPeakRatio = 0.75;
 constexpr double kErrorMargin = 1.25;
 /// Half of the default pickup.
@@ -108,15 +110,20 @@ bool TwoCoreSupervisor::add_currents(const BusMeasurement& bus,
     terminal.last_open_tick = measurements[position]->is_breaker_closed ? terminal.last_open_tick : voltage_.get_tick();
     const TerminalState state{terminal.has_overcurrent,
                               voltage_.get_tick() < terminal.last_open_tick + kMaxPoleScatter};
-    is_usable &= swing_filter_.is_active()
-                     ? cts_[position].add_measurement(swing_filter_.filter_terminal(position, *measurements[position]),
-                                                      voltage_, state)
-                     : cts_[position].add_measurement(*measurements[position], voltage_, state);
-    is_metered_ &= measurements[position]->is_metered;
+    const bool has_core = swing_filter_.is_active()
+                              ? cts_[position].add_measurement(
+                                    swing_filter_.filter_terminal(position, *measurements[position]), voltage_, state)
+                              : cts_[position].add_measurement(*measurements[position], voltage_, state);
+    terminal.unusable_tick_count = has_core ? 0 : std::min(terminal.unusable_tick_count + 1, kMaxGapTickCount);
+    unmeasured_terminals_[position] = terminal.unusable_tick_count == kMaxGapTickCount;
+    is_usable &= has_core || unmeasured_terminals_[position];
+    is_metered_ &= has_core && measurements[position]->is_metered;
   }
-  if (!is_usable) {
+  // Only the sum bounds the error of a CT that has lost both cores.
+  if (!is_usable || (unmeasured_terminals_.any() && verdict_.state == BusState::ct_failed)) {
     return false;
   }
+  verdict_.state = is_metered_ ? verdict_.state : BusState::balanced;
   std::optional<std::size_t> balanced_core;
   if (is_metered_) {
     auto& [first, second] = differentials_;

@@ -18,7 +18,7 @@ class TwoCoreSupervisor {
   TwoCoreSupervisor(std::span<const TerminalConfig> terminals, const SubstationConfig& config, bool is_junction);
 
   /// See VoltageMonitor::add_sample(). Each of `measurements` must have a second core. Returns false if a CT has no
-  /// usable core.
+  /// usable core, unless it is among get_unmeasured_terminals().
   bool add_measurements(Tick tick, const BusMeasurement& bus, double superimposed_pu, bool has_failed_vt,
                         std::span<const TerminalMeasurement* const> measurements);
 
@@ -36,6 +36,8 @@ class TwoCoreSupervisor {
 
   void prefetch_state() const;
   BusVerdict get_verdict() const { return verdict_; }
+  /// Returns those that have long had no usable core. The bus section then has no sum, as beside an unmetered feeder.
+  TerminalSet get_unmeasured_terminals() const { return unmeasured_terminals_; }
   /// Returns the measurement with the reading of the preferred core. It has a second core while the two disagree.
   const TerminalMeasurement& get_reading(std::size_t position) const { return terminals_[position].reading; }
   std::optional<std::size_t> find_failed_core(std::size_t position) const;
@@ -51,6 +53,8 @@ class TwoCoreSupervisor {
     /// The CT's only remaining core may have failed too, and has not balanced the bus section since.
     bool is_ct_suspect = false;
     Tick last_open_tick;
+    /// Consecutive ticks without a usable core, up to the count from which the terminal is unmeasured.
+    int unusable_tick_count = 0;
     /// The last tick at which each phase may have been saturated.
     std::array<Tick, 3> last_saturated_ticks{};
   };
@@ -83,6 +87,7 @@ class TwoCoreSupervisor {
   BusCurrentCheck current_check_;
   SkewEvidence skew_;
   TerminalSet foreign_terminals_;
+  TerminalSet unmeasured_terminals_;
   /// The last tick at which each phase was not in SkewEvidence::explained_phases.
   std::array<Tick, 3> last_unexplained_ticks_{};
   bool is_junction_;
