@@ -138,7 +138,7 @@ TerminalMonitor::TerminalMonitor(const SubstationConfig& config, const TerminalC
                                       get_checkpoint_count(zone.alternate_settings.value_or(zone.settings)));
     }
   }
-  conduction_ = {thresholds_pu_.pickup, kCheckpointInterval * static_cast<int>(checkpoint_capacity_)};
+  conduction_ = {thresholds_pu_.pickup, kCheckpointInterval * static_cast<int>(checkpoint_capacity_ + 1)};
 }
 
 bool TerminalMonitor::on_trip(const Window& window, Timestamp time, TripPhases phases,

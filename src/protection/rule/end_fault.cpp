@@ -9,6 +9,9 @@
 namespace wabp {
 namespace {
 
+/// Above what the errors of two VTs and of a clock make of equal changes in a fault's second tick.
+constexpr int kRefutingChangePercent = 150;
+
 bool reads_closed(const TerminalRecord* record) { return record->has_flag(TerminalFlag::breaker_closed); }
 
 std::int64_t compute_largest_current(const Checkpoint& checkpoint) {
@@ -27,32 +30,46 @@ std::int64_t get_idle_current_limit(const ZoneSettings& settings) {
   return std::int64_t{settings.pickup_milli_pu} * kCurrentUnitsPerPu / 1000;
 }
 
-bool is_checkpoint_faulted(const ZoneSettings& settings, ZoneRecords records, std::size_t index) {
-  const auto is_usable = [index](const TerminalRecord* record) {
+bool is_checkpoint_usable(ZoneRecords records, std::size_t index) {
+  return std::ranges::all_of(records, [index](const TerminalRecord* record) {
     return index < record->checkpoints.size() && record->checkpoints[index].is_usable();
-  };
-  return std::ranges::all_of(records, is_usable) &&
-         make_checkpoint_differential(settings, records, index).exceeds_threshold(100);
+  });
 }
 
-/// A current without a pause proves that the breaker is closed, whatever its position reads. So does one that returns
-/// to the zone's own fault, as in a restrike.
-bool has_recent_pause(const ZoneSettings& settings, ZoneRecords records, const TerminalRecord& record) {
-  const Conduction conduction = record.get_conduction();
+/// Returns whether the other CTs measured most of the current of `record` at that checkpoint, which therefore passed
+/// its breaker. The load of a second breaker can restrain a checkpoint that holds an end fault's current.
+bool has_through_current(ZoneRecords records, const TerminalRecord& record, std::size_t index) {
+  return std::ranges::all_of(std::array{0, 1, 2}, [&](std::size_t phase) {
+    IntegerPhasor sum;
+    for (const TerminalRecord* terminal : records) {
+      sum += decode_phase(terminal->checkpoints[index].currents, phase);
+    }
+    return 2 * compute_magnitude(sum) < compute_largest_current(record.checkpoints[index]);
+  });
+}
+
+/// A through current without a pause proves that the breaker is closed, whatever its position reads. So does a current
+/// that returns to the zone's own fault, as in a restrike.
+bool is_proven_closed(const ZoneSettings& settings, ZoneRecords records, const TerminalRecord& record) {
   if (has_new_current(record)) {
-    return true;
+    return false;
   }
-  bool has_idle_checkpoint = false;
+  const bool may_be_restrike = record.get_conduction() == Conduction::resumed_after_fault;
+  bool has_pause = false;
+  bool has_load = false;
   for (std::size_t index = 0; index < record.checkpoints.size(); ++index) {
     const Checkpoint& checkpoint = record.checkpoints[index];
     if (checkpoint.is_usable() && compute_largest_current(checkpoint) < get_idle_current_limit(settings)) {
-      has_idle_checkpoint = true;
-    } else if (has_idle_checkpoint && conduction == Conduction::resumed_after_fault &&
-               is_checkpoint_faulted(settings, records, index)) {
-      return false;
+      has_pause = true;
+    } else if (is_checkpoint_usable(records, index)) {
+      if (may_be_restrike && has_pause &&
+          make_checkpoint_differential(settings, records, index).exceeds_threshold(100)) {
+        return true;
+      }
+      has_load |= has_through_current(records, record, index);
     }
   }
-  return has_idle_checkpoint;
+  return !has_pause && (has_load || may_be_restrike);
 }
 
 /// Returns whether another end that is closed and feeds nothing is less disturbed than `record`, and so is not
@@ -67,10 +84,12 @@ bool has_separate_live_end(ZoneRecords records, const TerminalRecord& record) {
     const bool is_passive =
         conduction == Conduction::passive || conduction == Conduction::idle_and_closed ||
         (conduction == Conduction::steady && (other->direction == Direction::none || other->end.number != 0));
-    // Until the phasors have settled enough, the voltages can neither prove nor refute that.
+    // An end fault has the voltage of `record`, so a much larger change elsewhere refutes it from the first tick.
+    const bool is_refuted = other->direction == Direction::weak_infeed &&
+                            100 * other->end.voltage_change > kRefutingChangePercent * (record.end.voltage_change + 1);
+    const bool is_undecided = record.get_conduction() == Conduction::rising && !is_refuted;
     return record.get_conduction() == Conduction::resumed_after_load ||
-           (is_passive &&
-            (record.get_conduction() == Conduction::rising || is_voltage_change_smaller(other->end, record.end)));
+           (is_passive && (is_undecided || is_voltage_change_smaller(other->end, record.end)));
   });
 }
 
@@ -91,7 +110,7 @@ bool may_breaker_be_open(const ZoneSettings& settings, ZoneRecords records, cons
   return (reads_closed(&record) ? has_independent_sibling(records, record) ||
                                       (has_new_current(record) && has_separate_live_end(records, record))
                                 : std::ranges::any_of(records, reads_closed)) &&
-         has_recent_pause(settings, records, record);
+         !is_proven_closed(settings, records, record);
 }
 
 /// Returns whether the sum of `others` may be the load that the breaker of `record` has just interrupted.

@@ -109,6 +109,19 @@ TEST_F(PositionFault, EndFaultOfAnOpenBreakerSparesTheLineInFrontOfIt) {
   }
 }
 
+TEST_F(PositionFault, ResistiveEndFaultSparesALoadedLineAtEachOffsetFromACheckpoint) {
+  const Scenario scenario = parse_scenario(
+      fmt::format("seed = 1\nduration_ms = 8500\ngrid.case = '{}'\nevent = [{}, {{at_ms = 500, action = 'fault', "
+                  "element_name = 'ASH_N0', end_fault_breaker_name = 'CB02', type = 'ag', resistance_ohm = 250, "
+                  "repeat = 16, every_ms = 482}}]",
+                  grid_path.string(), format_switching(10, "CB02", "open")),
+      "end_fault.toml");
+  const Report report = check_run(simulate_scenario(scenario, make_plan(scenario)).record);
+  EXPECT_THAT(report.faults, testing::AllOf(testing::SizeIs(16),
+                                            testing::Each(testing::Field(&FaultReport::tripped_breakers, IsEmpty()))));
+  EXPECT_THAT(format_violations(report), IsEmpty());
+}
+
 TEST_F(PositionFault, EndFaultOfAMiddleBreakerThatDoesNotReadOpenSparesTheLine) {
   for (const char* kind : {"wrong_position", "missing_position"}) {
     simulate_events({format_switching(100, "CB02", "open"), format_failure(kind, "CB02")},
