@@ -1,10 +1,10 @@
-# One bay without a valid core blinds every line of its bus section
-
-**Open.**
+# One bay without a valid core blinded every line of its bus section
 
 - **Found by:** an independent tester (a model), on real processes.
-- **Steps:** A feeder's breaker is open, and both of its cores have the test flag, as during maintenance. A failed merging unit that carries both cores is the same. Another line of the bus, with valid instruments, gets a bolted fault.
-- **Symptom:** The fault is refused as `bad_quality`. Every line, the bus and every breaker-failure stage of the section are unprotected while that lasts, and on a double busbar those of both busbars. The status lists those zones correctly, but names only core 1 under "Failed CT cores". With one core flagged, the line trips.
-- **Cause:** `BusMonitor::read_sample()` gives every terminal bad quality if one has no usable reading, because the bus sum then cannot supervise the other CTs. CTs with two cores do not need that sum. `CtMonitor::find_failed_core()` can name only one core.
-- **Proposed fix:** Treat such a terminal as an unmetered feeder, beside which the same lines are protected. The bus differentials, the references and the skew monitor assume that a section is always or never metered, so the transitions in both directions need the transient test.
-- **Expected failure:** `FailedBay.InvalidCoresLeaveTheOtherLinesProtected`.
+- **Steps:** Both cores of a feeder have the test flag, as during maintenance, or their merging unit has failed. Another line of the bus, with valid instruments, gets a bolted fault.
+- **Symptom:** The fault was refused as `bad_quality`, as was every other of the section, and on a double busbar those of both busbars.
+- **Cause:** `BusMonitor::read_sample()` gave every terminal bad quality if one had no usable reading, because the bus sum then cannot supervise the other CTs. CTs with two cores do not need that sum.
+- **Fix:** After 128 ms without a usable core, the terminal alone has bad quality, and the section runs as beside an unmetered feeder. When the CT returns, the sum resumes at once, and the terminal once every reference holds its current.
+- **Why not at once:** A short gap in a stream is common on a busy host. Suspending the section keeps its references and its verdict, so all of it is protected again with the next sample.
+- **Not covered:** A section with a one-core CT needs the sum. So does one in which another CT has lost both cores, which only the sum has shown. Both stay unprotected, and the status says so.
+- **Tests:** `FailedBay.{InvalidCoresLeaveTheOtherLinesProtected, CoresThatReturnUnderLoadCauseNoTripAndNoRefusal}`.

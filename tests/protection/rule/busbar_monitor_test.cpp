@@ -236,6 +236,19 @@ TEST_F(BusbarMonitorTest, RefusesBesideATieThatClosesAtTheInceptionAndCarriesNoC
                        [&] { EXPECT_FALSE(records[0].has_flag(TerminalFlag::bus_faulted)); });
 }
 
+TEST_F(BusbarMonitorTest, TieThatReadsOpenGivesTheOtherBusbarAWindowOnceTheCouplerHasOpened) {
+  run_ticks(100, kLoads);
+  fault_onset = tick;
+  run_ticks(40, {-21, -7, -8, -4, 12});
+  ASSERT_EQ(records[0].omitted_breakers.mask, 0b01100);
+  const Tick opened_at = tick;
+  // The second selector of bay 0 now passes the other busbar's infeed.
+  run_ticks(20, {0, 0, -14, -7, 0});
+  EXPECT_TRUE(records[0].has_flag(TerminalFlag::bus_faulted));
+  EXPECT_EQ(records[0].omitted_breakers.mask, 0b00011);
+  EXPECT_GT(get_window_start(), opened_at);
+}
+
 TEST_F(BusbarMonitorTest, TakesNeitherNoiseNorACtErrorForATie) {
   std::mt19937 generator(1);
   std::normal_distribution noise_pu(0.0, 0.05);

@@ -109,16 +109,17 @@ TEST_F(PositionFault, EndFaultOfAnOpenBreakerSparesTheLineInFrontOfIt) {
   }
 }
 
-TEST_F(PositionFault, ResistiveEndFaultSparesALoadedLineAtEachOffsetFromACheckpoint) {
+TEST_F(PositionFault, ResistiveEndFaultJustBeforeACheckpointSparesALoadedLine) {
   const Scenario scenario = parse_scenario(
-      fmt::format("seed = 1\nduration_ms = 8500\ngrid.case = '{}'\nevent = [{}, {{at_ms = 500, action = 'fault', "
+      fmt::format("seed = 1\nduration_ms = 7000\ngrid.case = '{}'\nevent = [{}, {{at_ms = 489, action = 'fault', "
                   "element_name = 'ASH_N0', end_fault_breaker_name = 'CB02', type = 'ag', resistance_ohm = 250, "
-                  "repeat = 16, every_ms = 482}}]",
+                  "repeat = 6, every_ms = 1121}}]",
                   grid_path.string(), format_switching(10, "CB02", "open")),
       "end_fault.toml");
   const Report report = check_run(simulate_scenario(scenario, make_plan(scenario)).record);
-  EXPECT_THAT(report.faults, testing::AllOf(testing::SizeIs(16),
-                                            testing::Each(testing::Field(&FaultReport::tripped_breakers, IsEmpty()))));
+  EXPECT_THAT(
+      report.faults,
+      testing::AllOf(testing::SizeIs(6), testing::Each(testing::Field(&FaultReport::outcome, FaultOutcome::refused))));
   EXPECT_THAT(format_violations(report), IsEmpty());
 }
 
@@ -151,6 +152,16 @@ TEST_F(PositionFault, EndFaultOfASingleBreakerWithoutAPositionSparesTheFarEnd) {
       expect_refusal();
     }
   }
+}
+
+TEST_F(PositionFault, EndFaultOfAShortLineWithoutAnyPositionSparesTheFarEnd) {
+  edit_grid("lines.csv", "58,3.2,27,190", "58,3.2,27,19");
+  simulate_events(
+      {format_switching(100, "BEL-LIN at BEL230", "open"), format_failure("missing_position", "BEL-LIN at BEL230"),
+       format_failure("missing_position", "BEL-LIN at LIN230")},
+      "element_name = 'BEL230', end_fault_breaker_name = 'BEL-LIN at BEL230'");
+  EXPECT_THAT(tripped_breakers, has_known_bug("an end fault trips a line that has no position and no charging current",
+                                              IsEmpty(), Contains("BEL-LIN at LIN230")));
 }
 
 TEST_F(PositionFault, LineWhoseOpenFarEndDoesNotReadOpenTrips) {

@@ -1,0 +1,42 @@
+# End faults behind a breaker that does not read open
+
+## Problem
+
+The [refusal of end faults](unknown-positions.md#a-fault-between-an-open-breaker-and-its-ct) needed an open position and an idle checkpoint. The far end of a healthy line still tripped if the position was missing, wrong or late,
+or if the breaker had opened under 40 ms before.
+
+## What tells the two apart
+
+In both an end fault and a real fault with one infeed, one CT conducts and the others balance. An earlier note took them for equal, but they differ in two ways.
+
+- **The near breaker's past.** A closed one passes the load or the charging current up to the inception. An open one passes nothing.
+- **The far end's voltage.** A connected end without infeed has the fault's own voltage, which changes the most. A smaller change proves that some breaker between the two buses is open.
+
+The voltage does not say which breaker. A line that is closed onto its own fault, with its far end open, has the same currents and voltages. The far end must therefore be proven closed, by its charging current or by a valid
+position, and its bus must have been live. Otherwise a site without position inputs would lose every trip of a reclose, and so would every radial line.
+
+| Option | Verdict |
+|---|---|
+| Veto whenever the position reads open, without a proof of a pause | It refuses a radial line's faults beside a stuck input, and a restrike |
+| Count the charging current in the checkpoints | They are compensated, and their limit of 0.2 pu exceeds the charging current of most lines |
+| Trip only the near breaker, which is right in both cases | Not built. The breakers of a plain line would vary between ticks, and two masters could then conflict |
+| Veto in the interlock, which waits 8 ms anyway | Not built. The master would log a trip of a healthy line, and the fault would read `late` |
+| **`ConductionTracker` reports each pause, and the rule compares the voltages** | Chosen |
+
+The tracker's state shares the four bits of `EndState::failure_sides`, which only a failed breaker uses. A new field would have changed the stored record blocks. Old records read as a steady current.
+
+## Details that the cases needed
+
+- For a cycle after an opening, the far end's phasor holds the load that the near CT no longer balances. The other ends must exceed that load until then.
+- A restrike has the same pause. The tracker marks a pause that ended a forward overcurrent, and the rule trips if a checkpoint before it is faulted. That also ends the [refusal of a restrike](bugs/open-position-blocks-a-radial-line.md).
+- In the first ticks the near voltage has changed by under the 0.02 pu that an undisturbed end may hide, so the rule waits 8 ticks. That delayed every fault of an unloaded radial line by 6 ms.
+  A far end whose voltage has changed 1.5 times as much now ends the wait at once.
+
+## What remains
+
+| Case | Why |
+|---|---|
+| The far end has no position input, and under 0.05 pu of charging current | Equal to a closure onto a fault with that end open |
+| The far voltage changes by 88% of the near one or more, as beside a short parallel line; or the near one by under 0.03 pu | Within the VTs' errors of a fault at the line's terminal, with no far infeed |
+
+Both need a near breaker that does not read open. The line that trips then carries no load, and its trip starts the breaker-failure stage that clears the fault.
