@@ -49,7 +49,7 @@ std::chrono::milliseconds compute_conduction_time(const TerminalMeasurement& rea
 }
 
 Conduction ConductionTracker::add_reading(Tick tick, const TerminalMeasurement& reading, bool feeds_fault,
-                                          bool was_bus_live) {
+                                          bool may_be_idle) {
   // The phasor shows a smaller current than the tick current does, whose noise is larger.
   const double current_pu = get_max_magnitude(reading.current);
   if (current_pu > pickup_pu_) {
@@ -61,17 +61,18 @@ Conduction ConductionTracker::add_reading(Tick tick, const TerminalMeasurement& 
     has_interrupted_load_ = current_pu > 2 * pickup_pu_;
     has_interrupted_fault_ = feeds_fault;
   }
+  has_interrupted_fault_ &= reading.is_breaker_closed || tick < pause_start_ + hold_time_;
   last_pause_tick_ = is_paused ? tick : last_pause_tick_;
-  const bool follows_fault = has_interrupted_fault_ && tick < pause_start_ + hold_time_;
   if (is_paused) {
-    return reading.has_position && reading.is_breaker_closed && was_bus_live && !follows_fault
+    // A position that has not followed the interruption of a fault may be stuck.
+    return reading.has_position && reading.is_breaker_closed && may_be_idle && !has_interrupted_fault_
                ? Conduction::idle_and_closed
                : Conduction::idle;
   }
   if (tick > last_pause_tick_ + hold_time_) {
     return Conduction::steady;
   }
-  if (follows_fault) {
+  if (has_interrupted_fault_ && tick < pause_start_ + hold_time_) {
     return Conduction::resumed_after_fault;
   }
   if (has_interrupted_load_ && tick < pause_start_ + kLoadDecayTime) {

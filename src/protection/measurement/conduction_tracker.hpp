@@ -17,9 +17,9 @@ class ConductionTracker {
   ConductionTracker(double pickup_pu, std::chrono::milliseconds hold_time)
       : pickup_pu_(pickup_pu), hold_time_(hold_time) {}
 
-  /// `feeds_fault`: the terminal has an overcurrent in the forward direction. `was_bus_live`: its reference voltage is
-  /// normal. Never returns Conduction::passive.
-  Conduction add_reading(Tick tick, const TerminalMeasurement& reading, bool feeds_fault, bool was_bus_live);
+  /// `feeds_fault`: the terminal has an overcurrent in the forward direction. `may_be_idle`: its bus was live, and
+  /// a closed breaker would need to pass no measurable charging current. Never returns Conduction::passive.
+  Conduction add_reading(Tick tick, const TerminalMeasurement& reading, bool feeds_fault, bool may_be_idle);
 
  private:
   double pickup_pu_ = 0;

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <cmath>
+#include <numbers>
+
 #include "common/core/measurement.hpp"
 #include "common/core/station_layout.hpp"
 
@@ -27,6 +30,10 @@ class CurrentCompensator {
   /// Returns the largest shunt current that remains in the result if each phase of the element is within
   /// `voltage_error_pu` of the voltage that was compensated.
   double get_shunt_error_bound(double voltage_error_pu) const;
+  /// Returns the least current that the terminal's share of the element's shunts takes at a voltage of 1 pu.
+  double get_least_shunt_current() const {
+    return std::hypot(susceptances_.own, std::numbers::sqrt3 * susceptances_.cross) - shunt_uncertainty_;
+  }
 
  private:
   /// Each phase of the result is `own * x[phase] + common * sum(x) + cross * (x[phase + 1] - x[phase + 2])`.

@@ -86,9 +86,10 @@ bool has_fault_power_factor(const ThreePhase& voltage, const ThreePhase& current
 
 }  // namespace
 
-ShuntSwitchingBound::ShuntSwitchingBound(std::optional<double> impedance_pu)
+ShuntSwitchingBound::ShuntSwitchingBound(std::optional<double> impedance_pu, double max_current_pu)
     : max_reactive_current_pu_(
-          impedance_pu ? kMaxLineDropPu / std::max(*impedance_pu, kMaxLineDropPu / kReactiveLimits.current_pu) : 0) {}
+          impedance_pu ? kMaxLineDropPu / std::max(*impedance_pu, kMaxLineDropPu / kReactiveLimits.current_pu) : 0),
+      max_current_pu_(max_current_pu) {}
 
 bool ShuntSwitchingBound::is_resistive(const TerminalChange& change, Duration age, bool is_single_phase) const {
   if (!change.voltage_samples) {
@@ -126,7 +127,7 @@ bool ShuntSwitchingBound::may_be_switching(const TerminalChange& change, Duratio
   const bool is_single_phase = age > kPoleClosingTime && median_pu < kMinSecondPoleRatio * largest_pu;
   const bool has_fault_angle = current_pu > max_reactive_current_pu_ || is_resistive(change, age, is_single_phase);
   const SwitchingLimits& limits = has_fault_angle ? kLoadLimits : kReactiveLimits;
-  if (current_pu >= limits.current_pu || age >= kMaxSwitchingAge) {
+  if (current_pu >= std::min(limits.current_pu, max_current_pu_) || age >= kMaxSwitchingAge) {
     return false;
   }
   // No fault raises every phase's voltage.

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <limits>
+
 #include "protection/measurement/bus_sample.hpp"
 
 namespace wabp {
@@ -32,7 +34,9 @@ class ShuntSwitchingBound {
  public:
   /// `impedance_pu` is the series impedance of a line, and 0 for a bus section. It is absent if a fault of the zone can
   /// have any small reactive current, as between the turns of a winding.
-  explicit ShuntSwitchingBound(std::optional<double> impedance_pu);
+  /// No plant of the zone takes more than `max_current_pu`.
+  explicit ShuntSwitchingBound(std::optional<double> impedance_pu,
+                               double max_current_pu = std::numeric_limits<double>::infinity());
 
   /// Takes each tick's `change`.
   void update_bound(const TerminalChange& change);
@@ -57,6 +61,7 @@ class ShuntSwitchingBound {
 
   /// A fault of the zone that takes less, at a normal voltage, is resistive.
   double max_reactive_current_pu_;
+  double max_current_pu_;
   Tick last_undisturbed_tick_;
   /// The largest phase voltage at that tick.
   double reference_voltage_pu_ = 0;

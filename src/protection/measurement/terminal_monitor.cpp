@@ -1,5 +1,6 @@
 #include "protection/measurement/terminal_monitor.hpp"
 
+#include <limits>
 #include <numbers>
 #include <utility>
 
@@ -102,6 +103,14 @@ std::optional<double> find_line_impedance(const TerminalConfig& terminal) {
   return std::hypot(terminal.impedance->resistance_pu, terminal.impedance->reactance_pu);
 }
 
+/// A transformer feeds no tertiary load or reactor of more than about twice its rating.
+double bound_plant_current(const TerminalConfig& terminal) {
+  constexpr double kMaxWindingDropPu = 0.25;
+  return terminal.kind == TerminalKind::transformer && terminal.impedance
+             ? kMaxWindingDropPu / bound_series_impedance(terminal)
+             : std::numeric_limits<double>::infinity();
+}
+
 }  // namespace
 
 TerminalMonitor::TerminalMonitor(const SubstationConfig& config, const TerminalConfig& terminal)
@@ -110,7 +119,7 @@ TerminalMonitor::TerminalMonitor(const SubstationConfig& config, const TerminalC
       min_exponent_(compute_min_exponent(thresholds_pu_.noise)),
       breaker_(config.measurement.breaker_failure_timeout, thresholds_pu_),
       sampler_(config.frequency_hz),
-      switching_bound_(find_line_impedance(terminal)),
+      switching_bound_(find_line_impedance(terminal), bound_plant_current(terminal)),
       impedance_pu_(bound_series_impedance(terminal)),
       is_transformer_(terminal.kind == TerminalKind::transformer),
       has_line_shunt_(!is_transformer_ && compensator_.get_shunt_error_bound(kMaxVoltagePu) *
@@ -132,6 +141,7 @@ TerminalMonitor::TerminalMonitor(const SubstationConfig& config, const TerminalC
       has_zone_ends_ = zone.ends.has_value();
       // The terminal's current alone does not give the voltage drop along such a branch.
       impedance_share_ = zone.ends ? 0 : impedance_share_;
+      has_measurable_charging_ = !zone.ends && compensator_.get_least_shunt_current() > thresholds_pu_.pickup;
     }
     if (is_branch_kind(zone.kind) || (zone.kind == ZoneKind::bus && has_only_feeders)) {
       checkpoint_capacity_ = std::max(get_checkpoint_count(zone.settings),
@@ -361,8 +371,9 @@ void TerminalMonitor::update_end_state(const TerminalInput& input, bool is_picke
   const bool was_bus_live =
       !bus.has_failed_vt &&
       get_min_magnitude(subtract_phasors(bus.sample.voltage, bus.superimposed_voltage)) > kMinLiveVoltagePu;
-  Conduction conduction = conduction_.add_reading(
-      bus.sample.tick, input.measurement, has_overcurrent && record.direction == Direction::forward, was_bus_live);
+  Conduction conduction = conduction_.add_reading(bus.sample.tick, input.measurement,
+                                                  has_overcurrent && record.direction == Direction::forward,
+                                                  was_bus_live && !has_measurable_charging_);
   double voltage_change_pu = 0;
   if (is_picked_up) {
     const ThreePhase change = subtract_phasors(input.measurement.current, input.reference_current);

@@ -125,6 +125,8 @@ class TerminalMonitor {
   Tick last_voltage_loss_;
   ThreePhase previous_current_{};
   bool has_zone_ends_ = false;
+  /// The terminal would measure over twice its pickup if it alone energized its element.
+  bool has_measurable_charging_ = false;
   bool is_reference_reverse_ = false;
   std::optional<double> load_pu_;
   std::array<Tick, 3> overcurrent_until_{};

@@ -84,9 +84,9 @@ TEST_F(BoltedFault, BetweenTwoPhasesTripsAtFullLoadOfAWeakGrid) {
 
 TEST_F(BoltedFault, OfATransformerOfAFewMvaTrips) {
   write_step_up_unit(4, 1, 9);
-  EXPECT_THAT(list_misses("T", "abc", false),
-              has_known_bug("a fault of about 0.5 pu stays under a small transformer's error bound", IsEmpty(),
-                            Each("contradictory_evidence")));
+  for (const bool has_waveforms : {false, true}) {
+    EXPECT_THAT(list_misses("T", "abc", has_waveforms), IsEmpty()) << has_waveforms;
+  }
 }
 
 }  // namespace

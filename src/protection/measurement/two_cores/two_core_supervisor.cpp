@@ -101,8 +101,8 @@ bool TwoCoreSupervisor::add_measurements(Tick tick, const BusMeasurement& bus, d
   return add_currents(bus, measurements);
 }
 
-bool TwoCoreSupervisor::add_currents(const BusMeasurement& bus,
-                                     std::span<const TerminalMeasurement* const> measurements) {
+/// Returns false if the bus section must be suspended.
+bool TwoCoreSupervisor::update_cts(std::span<const TerminalMeasurement* const> measurements) {
   bool is_usable = true;
   is_metered_ = !is_junction_;
   for (std::size_t position = 0; position < cts_.size(); ++position) {
@@ -120,7 +120,12 @@ bool TwoCoreSupervisor::add_currents(const BusMeasurement& bus,
     is_metered_ &= has_core && measurements[position]->is_metered;
   }
   // Only the sum bounds the error of a CT that has lost both cores.
-  if (!is_usable || (unmeasured_terminals_.any() && verdict_.state == BusState::ct_failed)) {
+  return is_usable && (unmeasured_terminals_.none() || verdict_.state != BusState::ct_failed);
+}
+
+bool TwoCoreSupervisor::add_currents(const BusMeasurement& bus,
+                                     std::span<const TerminalMeasurement* const> measurements) {
+  if (!update_cts(measurements)) {
     return false;
   }
   verdict_.state = is_metered_ ? verdict_.state : BusState::balanced;

@@ -59,6 +59,7 @@ class TwoCoreSupervisor {
     std::array<Tick, 3> last_saturated_ticks{};
   };
 
+  bool update_cts(std::span<const TerminalMeasurement* const> measurements);
   bool add_currents(const BusMeasurement& bus, std::span<const TerminalMeasurement* const> measurements);
   void update_connected_differentials(bool is_skewed_onset);
   void select_cores(std::optional<std::size_t> balanced_core);
