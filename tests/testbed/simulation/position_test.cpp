@@ -155,13 +155,14 @@ TEST_F(PositionFault, EndFaultOfASingleBreakerWithoutAPositionSparesTheFarEnd) {
 }
 
 TEST_F(PositionFault, EndFaultOfAShortLineWithoutAnyPositionSparesTheFarEnd) {
-  edit_grid("lines.csv", "58,3.2,27,190", "58,3.2,27,19");
+  edit_grid("lines.csv", "LIN230,,230,58,3.2,27,190", "LIN230,,230,58,3.2,27,19");
   simulate_events(
       {format_switching(100, "BEL-LIN at BEL230", "open"), format_failure("missing_position", "BEL-LIN at BEL230"),
        format_failure("missing_position", "BEL-LIN at LIN230")},
       "element_name = 'BEL230', end_fault_breaker_name = 'BEL-LIN at BEL230'");
-  EXPECT_THAT(tripped_breakers, has_known_bug("an end fault trips a line that has no position and no charging current",
-                                              IsEmpty(), Contains("BEL-LIN at LIN230")));
+  EXPECT_THAT(violations,
+              has_known_bug("an end fault trips a line that has no position and no charging current", IsEmpty(),
+                            Contains(testing::HasSubstr("with breaker BEL-LIN at LIN230, which is not needed"))));
 }
 
 TEST_F(PositionFault, LineWhoseOpenFarEndDoesNotReadOpenTrips) {
