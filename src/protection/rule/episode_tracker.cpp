@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kMaxOvershoot = 17ms;
 /// A differential that rises by this factor is that of a new fault.
 constexpr std::int64_t kMinRiseFactor = 2;
+/// Of a double busbar's differential. A smaller current of the selected bays may be noise.
+constexpr std::int64_t kMinSelectedPercent = 10;
 /// A fault that shows after a longer gap in the records may have begun well before.
 constexpr std::chrono::milliseconds kMaxOnsetGap = 3ms;
 /// An onset that precedes the first evaluated current by more than this is not due to another disturbance.
@@ -80,16 +82,25 @@ std::int64_t compute_load(ZoneRecords records) {
   return std::ranges::min(currents);
 }
 
-/// Returns the largest differential current of the bays that a trip of the double busbar `zone` would open.
-std::int64_t compute_selected_current(const ZoneConfig& zone, ZoneRecords records) {
-  const std::bitset<kMaxBusbarBays> omitted(records.front()->omitted_breakers.mask);
-  StaticVector<const TerminalRecord*, kMaxZoneTerminals> selected;
-  std::ranges::copy_if(records, std::back_inserter(selected), [&](const TerminalRecord* record) {
+/// Returns the differential of the bays of the double busbar `zone` whose bits in `omitted_breakers` are `is_omitted`.
+/// It includes the current of their coupler, which is no terminal of the zone.
+auto compute_bay_differential(const ZoneConfig& zone, ZoneRecords records, OmittedBreakers omitted_breakers,
+                              bool is_omitted) {
+  const std::bitset<kMaxBusbarBays> omitted(omitted_breakers.mask);
+  StaticVector<const TerminalRecord*, kMaxZoneTerminals> bays;
+  std::ranges::copy_if(records, std::back_inserter(bays), [&](const TerminalRecord* record) {
     const std::size_t index =
         std::ranges::find(*zone.busbar_breakers, record->terminal) - zone.busbar_breakers->begin();
-    return index >= std::min(zone.busbar_breakers->size(), omitted.size()) || !omitted[index];
+    return (index < std::min(zone.busbar_breakers->size(), omitted.size()) && omitted[index]) == is_omitted;
   });
-  return find_largest_phase_current(compute_differential(zone.settings, as_span(selected)));
+  return compute_differential(zone.settings, as_span(bays));
+}
+
+/// Returns a current that falls when the fault of the selected busbar is interrupted, whatever the other one carries.
+/// `total_current` is the zone's differential, which stands in for the bays if only the coupler feeds the fault.
+std::int64_t compute_selected_current(const ZoneConfig& zone, ZoneRecords records, std::int64_t total_current) {
+  const auto values = compute_bay_differential(zone, records, records.front()->omitted_breakers, false);
+  return std::max(find_largest_phase_current(values), total_current * kMinSelectedPercent / 100);
 }
 
 /// A bus has one window for all phases, and no single-pole clearing, so it counts as one phase.
@@ -101,7 +112,8 @@ TripDelayTimer::PhaseSamples measure_phases(const ZoneConfig& zone, const Record
   const bool is_active =
       !result.is_healthy && 100 * largest > std::int64_t{kDropoutPercent} * zone.settings.pickup_milli_pu;
   if (zone.kind == ZoneKind::bus) {
-    return {{{zone.busbar_breakers && is_operating ? compute_selected_current(zone, summary.get_records()) : largest,
+    return {{{zone.busbar_breakers && is_operating ? compute_selected_current(zone, summary.get_records(), largest)
+                                                   : largest,
               is_active && (was_active || summary.has_flag(TerminalFlag::bus_unbalanced)), is_operating}}};
   }
   const unsigned operating_phases = is_operating ? find_dominant_phases(values) : 0;
@@ -124,9 +136,20 @@ Duration extrapolate_decay(std::int64_t previous, std::int64_t current, Duration
 
 }  // namespace
 
+void EpisodeTracker::RiseDetector::add_current(const ZoneSettings& settings, Tick tick, std::int64_t current) {
+  const bool has_risen = current > std::max<std::int64_t>(settings.pickup_milli_pu, kMinRiseFactor * lowest_current);
+  last_rise_tick = has_risen ? tick : last_rise_tick;
+  lowest_current = has_risen ? current : std::min(lowest_current, current);
+}
+
+Tick EpisodeTracker::Episode::find_other_busbar_onset() const {
+  const Tick rise_tick = std::ranges::max(omitted_rises, {}, &RiseDetector::lowest_current).last_rise_tick;
+  return std::max(onset, to_tick(rise_tick - kPhasorDecayTime));
+}
+
 Tick EpisodeTracker::Episode::find_start() const {
   // An earlier mismatch, as of a CT that an external fault saturated, is not this fault.
-  const Tick start = first_operating_tick != Tick::max() ? first_operating_tick - 1ms : last_rise_tick;
+  const Tick start = first_operating_tick != Tick::max() ? first_operating_tick - 1ms : rise.last_rise_tick;
   return start > first_tick + kCheckpointInterval ? start : first_tick;
 }
 
@@ -162,7 +185,7 @@ bool EpisodeTracker::Episode::has_interrupted_pole(ZoneRecords records) const {
 std::optional<EpisodeReport> EpisodeTracker::Episode::make_report(Tick end, bool is_cleared, bool is_followed) const {
   const bool is_fault = last_operating_tick - kMinOperatingTime >= first_operating_tick;
   // The peer may have seen a beginning that this master missed, and both reports must share a row.
-  const Tick start = is_cleared && onset < first_tick - kMaxOnsetLead ? onset : find_start();
+  const Tick start = is_cleared && !follows_episode && onset < first_tick - kMaxOnsetLead ? onset : find_start();
   return is_cleared || is_fault ? std::optional(EpisodeReport{start, end, is_cleared, is_followed}) : std::nullopt;
 }
 
@@ -203,7 +226,10 @@ std::optional<EpisodeReport> EpisodeTracker::add_records(const ZoneConfig& zone,
   if (const std::optional<Tick> start = find_rule_start(result)) {
     episode_->onset = std::min(episode_->onset, std::max(*start, episode_->first_tick - kMaxPickupTime));
   }
-  update_episode(tick, summary, zone.settings);
+  update_episode(zone, tick, summary);
+  if (zone.busbar_breakers) {
+    update_omitted_bays(zone, tick, summary.get_records());
+  }
   return report;
 }
 
@@ -234,8 +260,11 @@ bool EpisodeTracker::is_overlapped(Tick tick, const RecordSummary& summary, cons
 std::optional<EpisodeReport> EpisodeTracker::end_overlapped_episode(const ZoneConfig& zone, Tick tick) {
   const Episode episode = *episode_;
   const bool is_interrupted = episode.last_opening_tick != Tick{} && has_fallen(tick);
-  // Otherwise the fault may be the same, whose later clearance is not within the delay.
-  episode_ = {tick, is_interrupted ? tick : episode.onset};
+  // The fault of another busbar gets its window only once the first has been cleared.
+  const Tick onset = zone.busbar_breakers && !episode.was_isolated ? episode.find_other_busbar_onset() : tick;
+  // Without an interruption the fault may be the same, whose later clearance is not within the delay.
+  episode_ = {tick, is_interrupted ? onset : episode.onset};
+  episode_->follows_episode = true;
   timer_ = {};
   return episode.make_report(tick, is_interrupted && episode.has_ended_within_delay(zone.settings, tick), true);
 }
@@ -288,15 +317,21 @@ std::optional<EpisodeReport> EpisodeTracker::update_pause(const ZoneConfig& zone
              : std::nullopt;
 }
 
-void EpisodeTracker::update_episode(Tick tick, const RecordSummary& summary, const ZoneSettings& settings) {
+void EpisodeTracker::update_omitted_bays(const ZoneConfig& zone, Tick tick, ZoneRecords records) {
+  Episode& episode = *episode_;
+  episode.omitted_breakers = samples_[0].is_operating ? records.front()->omitted_breakers : episode.omitted_breakers;
+  const auto values = compute_bay_differential(zone, records, episode.omitted_breakers, true);
+  for (std::size_t phase = 0; phase < kPhaseCount; ++phase) {
+    episode.omitted_rises[phase].add_current(zone.settings, tick, values[phase].operate_milli_pu);
+  }
+}
+
+void EpisodeTracker::update_episode(const ZoneConfig& zone, Tick tick, const RecordSummary& summary) {
   Episode& episode = *episode_;
   episode.last_tick = tick;
   episode.was_isolated = !summary.has_flag(TerminalFlag::breaker_closed);
-  const std::int64_t current = std::ranges::max(samples_, {}, &TripDelayTimer::PhaseSample::current).current;
-  const bool has_risen =
-      current > std::max<std::int64_t>(settings.pickup_milli_pu, kMinRiseFactor * episode.lowest_current);
-  episode.last_rise_tick = has_risen ? tick : episode.last_rise_tick;
-  episode.lowest_current = has_risen ? current : std::min(episode.lowest_current, current);
+  episode.rise.add_current(zone.settings, tick,
+                           std::ranges::max(samples_, {}, &TripDelayTimer::PhaseSample::current).current);
   for (std::size_t phase = 0; phase < kPhaseCount; ++phase) {
     if (samples_[phase].is_operating) {
       episode.phases |= 1U << phase;

@@ -31,6 +31,15 @@ class EpisodeTracker {
   Tick get_last_interrupted_tick() const { return last_interrupted_tick_; }
 
  private:
+  /// Finds when a differential current last doubled.
+  struct RiseDetector {
+    Tick last_rise_tick{};
+    /// Since that tick.
+    std::int64_t lowest_current = 0;
+
+    void add_current(const ZoneSettings& settings, Tick tick, std::int64_t current);
+  };
+
   struct Episode {
     Tick first_tick;
     /// Earlier than `first_tick` for a weak or a masked fault, or after a gap in the records. Tick{} if it is unknown.
@@ -38,9 +47,10 @@ class EpisodeTracker {
     Tick last_tick;
     Tick first_operating_tick = Tick::max();
     Tick last_operating_tick{};
-    /// When the differential current last doubled, and its lowest value since.
-    Tick last_rise_tick{};
-    std::int64_t lowest_current = 0;
+    RiseDetector rise{};
+    /// Of a double busbar: the bays that its trip would omit, and each phase of their sum.
+    OmittedBreakers omitted_breakers{};
+    std::array<RiseDetector, kPhaseCount> omitted_rises{};
     /// When the phasors of the phases that have ended reach 0. That is one cycle after the current's end.
     Timestamp decay_end{};
     /// The bit set of the phases that have operated.
@@ -58,8 +68,12 @@ class EpisodeTracker {
     bool may_be_masked = false;
     bool was_isolated = false;
     bool is_interrupted = false;
+    /// The zone's current did not pause between the previous episode and this one.
+    bool follows_episode = false;
 
     Tick find_start() const;
+    /// Returns the earliest tick at which the present current of the omitted bays may have begun.
+    Tick find_other_busbar_onset() const;
     /// The fault's current has left the phasors by `decayed_at`.
     bool has_ended_within_delay(const ZoneSettings& settings, Timestamp decayed_at) const;
     /// Returns whether `samples`, which end a pause of the current, may be of the same fault.
@@ -82,7 +96,8 @@ class EpisodeTracker {
   /// Takes a tick without an active phase.
   std::optional<EpisodeReport> update_pause(const ZoneConfig& zone, Tick tick, const RecordSummary& summary,
                                             const RuleResult& result, bool has_just_ended);
-  void update_episode(Tick tick, const RecordSummary& summary, const ZoneSettings& settings);
+  void update_episode(const ZoneConfig& zone, Tick tick, const RecordSummary& summary);
+  void update_omitted_bays(const ZoneConfig& zone, Tick tick, ZoneRecords records);
 
   Tick last_tick_;
   TripDelayTimer::PhaseSamples samples_{};

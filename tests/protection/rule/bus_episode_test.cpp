@@ -89,6 +89,13 @@ TEST_F(BusEpisodeTest, SecondBusbarsCurrentDoesNotTripTheFirstOnceItIsCleared) {
                                       testing::Each(testing::Pair(testing::_, RefusalReason::cleared_by_main))));
 }
 
+TEST_F(BusEpisodeTest, SecondBusbarsFaultThatOutlastsTheDelayFromItsOwnInceptionIsNoClearance) {
+  run_faults(100ms, {{{0, 60, 55}, {10, 165, 160}}});
+  EXPECT_THAT(trips, IsEmpty());
+  EXPECT_THAT(reports, ElementsAre(std::pair(1, RefusalReason::cleared_by_main),
+                                   std::pair(90, RefusalReason::contradictory_evidence)));
+}
+
 TEST_F(BusEpisodeTest, FirstFaultThatEndsWithoutAnOpeningIsRefused) {
   run_faults(100ms, {{{0, 55, 1000}, {70, 240, 235}}});
   EXPECT_THAT(trips, ElementsAre(std::pair(85, 185)));

@@ -211,6 +211,21 @@ TEST(DelayedBus, MismatchOfASaturatedCtDoesNotDateAClearance) {
   EXPECT_EQ(report.faults.at(1).outcome, FaultOutcome::cleared_by_main);
 }
 
+TEST(DelayedBus, FaultThatOnlyTheCouplerFeedsTripsAfterTheDelay) {
+  for (const char* events : {"local_clear_ms = 70, stuck_breaker_name = 'BC'}",
+                             "local_clear_ms = 140}, {at_ms = 10, action = 'switch', name = 'CB2', state = 'open'},"
+                             "{at_ms = 10, action = 'switch', name = 'CB4', state = 'open'}"}) {
+    const Scenario scenario = parse_scenario(
+        fmt::format("duration_ms = 900\ngrid.case = '{}'\nprotection.trip_delay_ms = 100\n"
+                    "event = [{{at_ms = 500, action = 'fault', element_name = 'BEL400B', type = 'ag', {}]",
+                    get_station_example_path("double-busbar").string(), events),
+        "coupler.toml");
+    const Report report = check_run(simulate_scenario(scenario, make_plan(scenario)).record);
+    EXPECT_THAT(format_violations(report), testing::IsEmpty());
+    EXPECT_THAT(report.faults.at(0).inception_latency, testing::Optional(testing::Lt(115ms))) << events;
+  }
+}
+
 TEST(DelayedLine, BoltedCloseInFaultIsNotReadAsMisaligned) {
   const std::string text = R"(
 seed = 9
