@@ -80,6 +80,10 @@ WindowTracker::WindowTracker(const ZoneConfig& zone, const TimingSettings& timin
   if (apply_trip_delay(tick, summary, result, received_at) && !is_forwarded) {
     result = {.delayed_start = result.window->start};
   }
+  // The candidate of an earlier disturbance must not become final while a later fault waits for its trip.
+  if (candidate_ && result.delayed_start > get_candidate_window().start) {
+    candidate_->opened_at = std::max(candidate_->opened_at, received_at);
+  }
   const bool is_branch = is_branch_zone(zone_);
   const bool is_picked_up = is_branch && summary.has_disturbed_terminal();
   if (summary.has_flag(TerminalFlag::bad_quality)) {

@@ -165,6 +165,22 @@ TEST(CutOffHolder, RefusalOfALineThatItsPeerSawHealthyCostsNoTrip) {
   EXPECT_EQ(run.count_outcomes(FaultOutcome::on_time), 24);
 }
 
+TEST(CutOffHolder, CandidateOfAnEarlierDisturbanceCostsNoDelayedTrip) {
+  for (const int cut_ms : {90, 120, 150}) {
+    const Scenario scenario = parse_scenario(
+        fmt::format("duration_ms = 1200\ngrid.case = '{}'\nprotection.trip_delay_ms = 100\nevent = ["
+                    "{{at_ms = 500, action = 'fault', element_name = 'EAS-FEN', type = 'abc', position = 0.1, "
+                    "local_clear_ms = 70}},"
+                    "{{at_ms = 510, action = 'cut', target = 'Easton', peer = 'holder', duration_ms = {}}},"
+                    "{{at_ms = 575, action = 'fault', element_name = 'BEL-EAS', type = 'ag', position = 0.5}}]",
+                    get_station_example_path("ring").string(), cut_ms),
+        "short_cut.toml");
+    const Report report = check_run(simulate_scenario(scenario, make_plan(scenario)).record);
+    EXPECT_THAT(format_violations(report), IsEmpty());
+    EXPECT_EQ(report.faults.at(1).outcome, FaultOutcome::on_time) << cut_ms;
+  }
+}
+
 TEST(RestartedStandby, CostsTheHolderNoTripOfOverlappingFaults) {
   for (const int restart_ms : {560, 610, 660}) {
     const Scenario scenario = parse_scenario(
