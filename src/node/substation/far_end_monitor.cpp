@@ -56,9 +56,15 @@ void FarEndMonitor::add_branch(const SubstationConfig& config, const ZoneConfig&
 std::span<const TerminalRecord> FarEndMonitor::mark_records(Tick tick, std::span<const TerminalRecord> records) {
   tick_ = tick;
   records_ = records;
+  if (drift_.get_total() < proven_drift_total_) {
+    return records;
+  }
   marked_records_.clear();
+  proven_drift_total_ = Duration::max();
   for (const auto& [substation, far_end] : far_ends_) {
-    if (far_end.offset.get_margin(drift_.get_total()) > Duration{}) {
+    const Duration margin = far_end.offset.get_margin(drift_.get_total());
+    proven_drift_total_ = std::min(proven_drift_total_, drift_.get_total() + margin);
+    if (margin > Duration{}) {
       continue;
     }
     if (marked_records_.empty()) {
@@ -130,6 +136,7 @@ void FarEndMonitor::on_answer(const Envelope& envelope, const ClockAnswer& answe
     return;
   }
   FarEnd& far_end = entry->second;
+  proven_drift_total_ = {};
   far_end.silence = answer.probe.relay ? far_end.silence : Duration{};
   far_end.offset.add_round_trip({envelope.received_at - envelope.sent_at, answer.probe_delay}, drift_total);
   const std::optional<BranchAngle>& remote = answer.branch_angle;
@@ -154,6 +161,7 @@ std::vector<SubstationSnapshot::OffsetMargin> FarEndMonitor::make_snapshot() con
 }
 
 void FarEndMonitor::restore_snapshot(std::span<const SubstationSnapshot::OffsetMargin> margins) {
+  proven_drift_total_ = {};
   for (const auto& [substation, margin] : margins) {
     if (const auto entry = far_ends_.find(substation); entry != far_ends_.end()) {
       entry->second.offset.restore_margin(margin, drift_.get_total());

@@ -58,6 +58,8 @@ class FarEndMonitor {
 
   std::map<NodeId, FarEnd> far_ends_;
   DriftAccumulator drift_;
+  /// Under this drift total every far end's offset is proven. A change of any bound resets it to 0.
+  Duration proven_drift_total_{};
   bool is_60_hz_;
   /// The latest arguments of mark_records().
   Tick tick_;
