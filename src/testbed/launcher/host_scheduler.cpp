@@ -18,6 +18,9 @@ constexpr int kStormLoadFactor = 4;
 /// The frames of a larger area's storm would overload one core that both masters share with the witnesses.
 constexpr std::size_t kMaxSubstationsForSharedCore = 32;
 
+/// In a storm, a polling master, its emulator shard and a tunnel to the other hosts use up to four cores.
+constexpr std::size_t kMinCoresPerPollingMaster = 6;
+
 HostCapacity estimate_capacity(const Plan& plan, const std::vector<NodeId>& nodes, std::size_t core_count) {
   // The cores that a node and its share of the emulator use during a storm, under the policy of HostCapacity::ample.
   const std::map<const ProcessClass*, double> core_demands{
@@ -125,6 +128,10 @@ HostScheduler::HostScheduler(const Plan& plan, const std::vector<NodeId>& host_n
   std::vector<NodeId> shared_nodes = host_nodes;
   std::erase_if(shared_nodes, [this](NodeId node) { return is_dedicated(node); });
   capacity_ = estimate_capacity(plan, shared_nodes, shared_cores_.size());
+}
+
+void HostScheduler::claim_spare_cores(std::size_t node_count) {
+  has_spare_cores_ = shared_cores_.size() >= kMinCoresPerPollingMaster * node_count;
 }
 
 std::vector<HostScheduler::Core> HostScheduler::take_shared_cores(std::size_t count) {

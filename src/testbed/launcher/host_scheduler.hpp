@@ -72,6 +72,10 @@ class HostScheduler {
 
   /// All processes assigned from now on use the default scheduler, unpinned.
   void disable_realtime() { is_realtime_permitted_ = false; }
+  /// Lets each master poll, and gives its emulator shard backup threads, if the cores suffice for `node_count` nodes.
+  /// Both avoid late wake-ups; see journal/wake-ups-on-a-masters-host.md. Requires disable_realtime().
+  void claim_spare_cores(std::size_t node_count);
+  bool has_spare_cores() const { return has_spare_cores_; }
 
   HostCapacity get_capacity() const { return capacity_; }
   bool is_dedicated(NodeId node) const { return dedicated_.nodes.contains(node); }
@@ -107,6 +111,7 @@ class HostScheduler {
   std::map<NodeId, ThreadScheduling> substation_schedulings_;
   HostCapacity capacity_ = HostCapacity::ample;
   bool is_realtime_permitted_ = false;
+  bool has_spare_cores_ = false;
 };
 
 /// Returns the area of a master or an initial witness.

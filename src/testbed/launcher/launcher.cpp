@@ -11,6 +11,7 @@
 #include "planning/planner/plan_file.hpp"
 #include "platform/runtime/clock.hpp"
 #include "platform/runtime/udp_socket.hpp"
+#include "testbed/clock/elastic_clock.hpp"
 #include "testbed/launcher/command_timing.hpp"
 #include "testbed/launcher/coordinator.hpp"
 #include "testbed/launcher/coordinator_link.hpp"
@@ -121,6 +122,10 @@ void adapt_to_host(RunSetup& setup) {
   setup.scheduler = make_scheduler(setup);
   if (is_large_master_host(setup)) {
     setup.scheduler.disable_realtime();
+    // The elastic clock waits for a late thread.
+    if (!is_clock_elastic()) {
+      setup.scheduler.claim_spare_cores(setup.placement.get_host_nodes(setup.host_index).size());
+    }
   }
   if (setup.scheduling.master_polling == PollingMode::automatic &&
       count_other_runnable_threads() > std::ssize(setup.scheduler.get_shared_cpu_indices()) / 2) {

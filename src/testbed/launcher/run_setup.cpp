@@ -22,8 +22,8 @@ ProgramPaths find_programs() {
 
 bool RunSetup::is_busy_polling(NodeId node) const {
   const PollingMode mode = scheduling.master_polling;
-  return get_node(plan, node).is_master &&
-         (mode == PollingMode::automatic ? scheduler.is_dedicated(node) : mode == PollingMode::busy);
+  const bool has_own_core = scheduler.is_dedicated(node) || scheduler.has_spare_cores();
+  return get_node(plan, node).is_master && (mode == PollingMode::automatic ? has_own_core : mode == PollingMode::busy);
 }
 
 std::uint64_t RunSetup::compute_fingerprint() const {

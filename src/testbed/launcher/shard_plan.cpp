@@ -25,6 +25,9 @@ constexpr Duration kLoadedThreadWakeInterval = 200us;
 
 constexpr std::size_t kMinThreadsForTwoCommandThreads = 9;
 
+/// The primary thread and two backups, which deliver a master's commands while the hypervisor withholds its core.
+constexpr std::size_t kRedundantThreadCount = 3;
+
 /// Spreads the shards of the witnesses over the threads.
 constexpr std::size_t kShardOverheadInSources = 10;
 
@@ -99,8 +102,11 @@ std::vector<PoolPlan> plan_pools(const Plan& plan, const std::vector<NodeId>& no
       if (std::get<bool>(key)) {
         dedicated_pool.shards.push_back(shard);
       } else {
-        pools.push_back(
-            {{shard}, {scheduler.assign_process(kEmulatorProcess, find_authority_area(plan, shard.sources.front()))}});
+        const NodeId source = shard.sources.front();
+        const bool is_redundant = get_node(plan, source).is_master && scheduler.has_spare_cores();
+        pools.push_back({{shard},
+                         std::vector(is_redundant ? kRedundantThreadCount : 1,
+                                     scheduler.assign_process(kEmulatorProcess, find_authority_area(plan, source)))});
       }
     }
   }

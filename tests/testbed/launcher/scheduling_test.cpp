@@ -45,6 +45,24 @@ TEST_F(SchedulingTest, DedicatesCoresToAllAreasOrToTheActiveOnesOrToNone) {
   EXPECT_EQ(get_dedicated_flags(8), std::pair(false, false));
 }
 
+TEST_F(SchedulingTest, GivesBackupThreadsToTheShardOfAMasterWithSpareCores) {
+  const auto count_threads = [&](const std::vector<NodeId>& host_nodes, std::size_t core_count) {
+    std::vector<int> cpu_indices(core_count);
+    std::iota(cpu_indices.begin(), cpu_indices.end(), 0);
+    HostScheduler scheduler(plan, host_nodes, cpu_indices);
+    scheduler.disable_realtime();
+    scheduler.claim_spare_cores(host_nodes.size());
+    const PoolPlan pool = plan_pools(plan, host_nodes, scheduler).front();
+    EXPECT_EQ(pool.shards.front().backup_thread_index, std::nullopt);
+    return pool.threads.size();
+  };
+  const auto [primary, standby] = plan.areas[0].masters;
+  EXPECT_EQ(count_threads({primary}, 6), 3);
+  EXPECT_EQ(count_threads({primary}, 4), 1);
+  EXPECT_EQ(count_threads({primary, standby}, 8), 1);
+  EXPECT_EQ(count_threads({plan.areas[0].substations.front()}, 8), 1);
+}
+
 TEST_F(SchedulingTest, SharesTheCoreOfAMasterOrAnEmulatorThreadWithNothing) {
   HostScheduler scheduler = make_scheduler(32);
   std::vector<int> used_indices = scheduler.get_shared_cpu_indices();

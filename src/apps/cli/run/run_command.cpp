@@ -14,7 +14,7 @@ void add_scheduling_options(CLI::App& parser, SchedulingOptions& options) {
   parser.add_flag_function(
       "--busy-polling,!--no-busy-polling",
       [&options](std::int64_t count) { options.master_polling = count > 0 ? PollingMode::busy : PollingMode::sleep; },
-      "Masters poll instead of sleeping (default: on dedicated cores of an idle machine)");
+      "Masters poll instead of sleeping (default: on an idle machine with dedicated or spare cores)");
   parser.add_flag("!--no-dedicated-cores", options.uses_dedicated_cores, "All processes share all cores");
   parser.add_option("--emulator-cores", options.emulator_core_count, "Dedicated cores of the link emulator")
       ->check(CLI::Range(1, CPU_SETSIZE));

@@ -1,0 +1,50 @@
+# Wake-ups on a master's host
+
+**This changes the testbed, not the product.**
+
+## Problem
+
+On 32 machines, [47 of the 53 misses beyond the probe's](causes-of-storm-misses.md#32-machines) were delays of the master or of its link emulator. Both sleep thousands of times a second, and the hypervisor must then schedule a halted virtual core again.
+The probe is timed from its sending, so it has neither wake-up.
+
+## Question for many machines
+
+Which way of waiting shortens those delays, and does it harm the tunnel on the same cores? One machine cannot tell, because its cores never halt while it runs an area.
+
+Alternating whole runs cannot tell either: a host's stolen time changes from 29 to 53% between two runs. So commit 12f3133d switched among 32 combinations every 250 ms, by the clock, and kept a histogram for each.
+Three storms of 40 s then gave each option over 600,000 samples under the same noise.
+
+## Options
+
+The masters' hosts had 8 cores. One had 29 to 53% of its time stolen, and the other 6 to 7%. The master's delay is from the kernel's timestamp to its reading of a datagram, and the emulator's from the due time to the send.
+A cell has the mean in microseconds, with each sample capped at 8 ms, and the share over 1 ms. Each row averages over the other factors.
+
+| The master | Its delay, noisy host | Quiet host | The emulator's, noisy host | The probe's, noisy host |
+|---|---|---|---|---|
+| Sleeps, as before | 1,303; 28.9% | 125; 0.8% | 570 | 2,780 |
+| Sleeps, and a second thread takes over when it is 0.2 to 0.4 ms overdue | 1,131; 25.3% | 118; 0.4% | 621 | 2,823 |
+| **Polls** | 605; 13.2% | 64; 0.4% | 760 | 3,014 |
+| Polls, with that second thread | 609; 12.2% | 51; 0.0% | 744 | 2,856 |
+
+| The emulator | Its delay, noisy host | Quiet host | The master's, noisy host | The probe's, noisy host |
+|---|---|---|---|---|
+| One thread, as before | 1,092; 26.3% | 94; 0.9% | 855 | 2,804 |
+| One backup thread | 599; 14.7% | 80; 0.2% | 938 | 2,755 |
+| **Two backup threads** | 475; 10.8% | 76; 0.1% | 908 | 2,902 |
+| One thread that polls | 555; 13.3% | 27; 0.2% | 910 | 3,011 |
+
+A nice value of -5 with a scheduler slice of 0.1 ms gained nothing: over both hosts, the master's mean went from 462 to 522.
+
+**Wrong guess:** that a second decision thread would do for the master what backups do for the emulator. It cannot take over in the middle of an iteration, which is probably where the master loses its core. It would also have ended the daemon's single decision thread.
+
+## Decision
+
+With six cores for each node of a master's host, the launcher lets the master poll, and gives its shard two backup threads. A master with the default scheduler polls by default anyway; the launcher had overridden that between machines.
+The backups are those of [the pool on one machine](emulator-stalls.md#changes). They send only what is 0.25 ms overdue, so every datagram still gets the scenario's whole delay and loss. Under the elastic clock nothing changes.
+
+On the noisy host, the three means together fell from 4.9 to 4.2 ms, and on the quiet one from 1.7 to 1.6. It costs about 0.7 of a core.
+The probe on the noisy host became 0.3 ms slower, which flatters the ratio of misses to the probe. So compare the misses themselves too.
+
+## What stands in the way
+
+A polling master on the noisy host still reads 13% of its datagrams over 1 ms late, because its core is taken from it. The probe's one-way time exceeds 4 ms for 6% of its datagrams even from the quiet host. Only quieter machines remove those.
