@@ -12,6 +12,7 @@ Release 0.7.0 alternated with a657e900, on a loaded machine.
 | | 0.7.0 | a657e900 |
 |---|---|---|
 | Noisy model, seeds 1 to 4: misses of 1,600 | 123 | 114 |
+| The same, fresh seeds 7301 to 7312: of 4,800, with a slightly later build | 460 | 420 |
 | Simulated storm, 120 substations: all datagrams of two runs; into a master, a second | 1,592,000; 21,965 | 1,603,000; 22,068 |
 | The same when idle | 413,000; 14,594 | 416,000; 14,594 |
 | Cores of real processes, 30 substations in a storm | 2.61 / 2.61 / 2.38 | 2.43 / 2.57 / 2.41 |
@@ -53,7 +54,7 @@ Two records of 0.7.0, with 1,505 faults that were not near a kill, and 170 misse
 
 So the gap to the probe is [the wake-ups on the master's host](wake-ups-on-a-masters-host.md), and the interlock costs 0.3 point.
 
-**The stages had misled us in two ways,** which the checker no longer does. In 17 of 21 misses with the verdict `not_persistent`, the other end had missed its own command: its host was stalled, and so sent no records either.
+**The stages had misled us in two ways,** which the checker no longer does. In 17 of 21 misses with the verdict `not_persistent`, the other end had missed its own command: mostly its host was stalled, and so sent no records either.
 And a stall of the emulator on the *target's* host counted as `testbed`, although a command passes that only with `--delay-mode total`. In those two records `substation` fell from 21 to 9, and `testbed` from 27 to 16. No outcome changed.
 The figures for 500 machines predate this correction.
 

@@ -42,7 +42,7 @@ A nice value of -5 with a scheduler slice of 0.1 ms gained nothing: over both ho
 With six cores for each node of a master's host, the launcher lets the master poll, and gives its shard two backup threads. A master with the default scheduler polls by default anyway; the launcher had overridden that between machines.
 The backups are those of [the pool on one machine](emulator-stalls.md#changes). They send only what is 0.25 ms overdue, so every datagram still gets the scenario's whole delay and loss. Under the elastic clock nothing changes.
 
-On the noisy host, the three means together fell from 4.9 to 4.2 ms, and on the quiet one from 1.7 to 1.6. It costs about 0.7 of a core.
+On the noisy host, the three means together fell from 4.9 to 4.2 ms, and on the quiet one from 1.7 to 1.6. It costs about 0.8 of a core. Hosts of six cores were not measured.
 The probe on the noisy host became 0.3 ms slower, which flatters the ratio of misses to the probe. So compare the misses themselves too.
 
 ## What stands in the way
