@@ -19,8 +19,6 @@ constexpr double kCycleTickCount = 20;
 constexpr double kMinFarChangePu = 0.06;
 /// The least change of a bolted fault, whose change opposes the voltage. A resistive fault's change lags it.
 constexpr double kBoltedReachPu = 0.38;
-/// Under this voltage, which another fault has depressed, a bolted fault's change and the reach shrink with it.
-constexpr double kFullReachVoltagePu = 0.8;
 constexpr double kStrongFarChangePu = 0.3;
 constexpr double kOnsetFarChangePu = 0.3;
 /// A fault's change has a positive part in this direction, relative to the voltage. Its clearing has a negative one.
@@ -93,9 +91,8 @@ bool UrgencyDetector::is_fault_building_up(const History& far_voltage, const His
     const Phasor change = reference_pu < kMinReferenceVoltagePu
                               ? Phasor{-kScale * get_magnitude(far_changes[phase])}
                               : multiply_phasor(far_changes[phase], std::conj(reference)) * (kScale / reference_pu);
-    const double reach_pu = kBoltedReachPu * std::min(reference_pu / kFullReachVoltagePu, 1.0);
     if (get_magnitude(change) > kFaultedPhaseRatio * largest_pu && project_phasor(change, kFaultDirection) > 0 &&
-        std::norm(change) + reach_pu * std::min(change.real(), 0.0) > kMinFarChangePu * kMinFarChangePu) {
+        std::norm(change) + kBoltedReachPu * std::min(change.real(), 0.0) > kMinFarChangePu * kMinFarChangePu) {
       return true;
     }
   }
@@ -136,10 +133,6 @@ Urgency UrgencyDetector::update_end(End& end, const Measurement& measurement,
     has_onset |=
         terminal.far_onsets.detect_onset(measurement.tick, slope_change_pu, kOnsetFarChangePu / kCycleTickCount) &&
         slope_change_pu > kMinFarToLocalRatio * voltage.compute_slope_change();
-  }
-  // An output that returns during the hold may be a second fault's, whose onset the first one masks.
-  if (is_building_up && end.remaining_tick_count < kHoldTickCount) {
-    end.urgent_tick_count = std::min(end.urgent_tick_count, kCriticalTickCount);
   }
   end.remaining_tick_count = is_building_up || has_onset ? kHoldTickCount : std::max(end.remaining_tick_count - 1, 0);
   end.urgent_tick_count = end.remaining_tick_count == 0 ? 0 : (has_onset ? 0 : end.urgent_tick_count) + 1;

@@ -213,17 +213,10 @@ TEST(FrameUrgency, StreamSendsEveryTickOfEveryTerminalAndRepeatsOnlyLineEnds) {
   EXPECT_GE(repeated_count, 2);
 }
 
-/// A change of a line end's voltage and current in phase A, which takes a cycle.
-struct PhasorRamp {
-  int first_tick_index = 0;
-  Phasor voltage_change;
-  Phasor current_change;
-  /// Between two of the end's terminals.
-  Phasor circulating_change{};
-};
-
-/// Returns the urgency of a line end of reactance 0.1 pu, with `terminal_count` terminals, in the ticks 0 to 19.
-std::vector<Urgency> detect_urgencies(const std::vector<PhasorRamp>& ramps, std::uint32_t terminal_count = 1) {
+/// Returns the urgency of a line end of reactance 0.1 pu in each tick of a cycle in which its voltage and its current
+/// in phase A change by these amounts. The end has `terminal_count` terminals, and `circulating_pu` passes between two.
+std::vector<Urgency> detect_urgencies(Phasor voltage_change, Phasor current_change, std::uint32_t terminal_count = 1,
+                                      Phasor circulating_pu = {}) {
   SubstationConfig config;
   config.buses.resize(1);
   ZoneConfig& zone = config.zones.emplace_back(ZoneConfig{.kind = ZoneKind::line});
@@ -238,26 +231,15 @@ std::vector<Urgency> detect_urgencies(const std::vector<PhasorRamp>& ramps, std:
   std::vector<TerminalRecord> records(terminal_count);
   std::vector<Urgency> urgencies;
   for (int index = -300; index < 20; ++index) {
-    PhasorRamp sum;
-    for (const PhasorRamp& ramp : ramps) {
-      const double share = std::clamp(index - ramp.first_tick_index + 1, 0, 20) / 20.0;
-      sum.voltage_change += share * ramp.voltage_change;
-      sum.current_change += share * ramp.current_change;
-      sum.circulating_change += share * ramp.circulating_change;
-    }
+    const double share = std::max(index + 1, 0) / 20.0;
     measurement.tick += 1ms;
-    measurement.buses[0].voltage[0] = 1.0 + sum.voltage_change;
-    records.back().currents = encode_currents<std::int16_t>({-sum.circulating_change}, {});
-    records.front().currents = encode_currents<std::int16_t>({sum.current_change + sum.circulating_change}, {});
+    measurement.buses[0].voltage[0] = 1.0 + share * voltage_change;
+    records.back().currents = encode_currents<std::int16_t>({-share * circulating_pu}, {});
+    records.front().currents = encode_currents<std::int16_t>({share * (current_change + circulating_pu)}, {});
     detector.add_tick(measurement, records);
     urgencies.push_back(detector.get_urgency(0));
   }
   return {urgencies.end() - 20, urgencies.end()};
-}
-
-std::vector<Urgency> detect_urgencies(Phasor voltage_change, Phasor current_change, std::uint32_t terminal_count = 1,
-                                      Phasor circulating_pu = {}) {
-  return detect_urgencies({PhasorRamp{0, voltage_change, current_change, circulating_pu}}, terminal_count);
 }
 
 std::ptrdiff_t count_urgent_ticks(const std::vector<Urgency>& urgencies) {
@@ -278,18 +260,6 @@ TEST(FrameUrgency, EndWithoutInfeedAndResistiveFaultAreUrgent) {
 
 TEST(FrameUrgency, DistantFaultIsNotUrgentAlthoughItChangesMoreThanAResistiveOne) {
   EXPECT_EQ(count_urgent_ticks(detect_urgencies(-0.08, {0, -1.5})), 0);
-}
-
-TEST(FrameUrgency, BoltedFaultUnderADepressedVoltageIsUrgent) {
-  const PhasorRamp fault{0, -0.05, {0, -1}};
-  EXPECT_EQ(count_urgent_ticks(detect_urgencies({fault})), 0);
-  EXPECT_EQ(count_urgent_ticks(detect_urgencies({PhasorRamp{-60, -0.85, {}}, fault})), 12);
-}
-
-TEST(FrameUrgency, FaultThatBeginsJustAfterTheFirstCycleOfAnotherIsUrgent) {
-  const PhasorRamp earlier_fault{-22, -0.3, {0, -5}};
-  EXPECT_EQ(count_urgent_ticks(detect_urgencies({earlier_fault})), 0);
-  EXPECT_EQ(count_urgent_ticks(detect_urgencies({earlier_fault, PhasorRamp{0, -0.1, {0, -6}}})), 8);
 }
 
 TEST(FrameUrgency, FaultBehindTheEndIsNotUrgent) { EXPECT_EQ(count_urgent_ticks(detect_urgencies(-0.9, {0, 4})), 0); }
