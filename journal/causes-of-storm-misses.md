@@ -29,7 +29,7 @@ Seeds 1 to 12 at a657e900 missed 367 of 4,800. A script joined `wabp check --tra
 |---|---|---|---|
 | A target was paused from its command's arrival to the deadline | 176 | 3.7 | None, with one master's deadline |
 | The far end was paused from before the confirming tick until too late | 51 | 1.1 | None: the records did not exist, and [until then the fault equals a pulse](far-end-confirmation.md#the-floor) |
-| Neither end was urgent, so their exchange began with the commands | 4 | 0.1 | [Urgency under another fault](urgency-under-another-fault.md) |
+| Neither end was urgent, so their exchange began with the commands | 4 | 0.1 | [More urgent records](urgency-under-another-fault.md), which gained nothing on fresh seeds |
 | No command was due in time, although the stage reads `substation` | 40 | 0.8 | A faster handover |
 | The stage `master`: the holder was paused | 21 | 0.4 | The same, unless both masters were |
 | The stage `authority` | 75 | 1.6 | The same |

@@ -45,6 +45,24 @@ The backups are those of [the pool on one machine](emulator-stalls.md#changes). 
 On the noisy host, the three means together fell from 4.9 to 4.2 ms, and on the quiet one from 1.7 to 1.6. It costs about 0.8 of a core. Hosts of six cores were not measured.
 The probe on the noisy host became 0.3 ms slower, which flatters the ratio of misses to the probe. So compare the misses themselves too.
 
+## Whole runs
+
+Slices of 250 ms could hide a cost of constant polling, so storms of 1,360 faults alternated on the same machines, which had become noisier. *Saved* counts the misses that would have been on time without the master's and the emulator's delays.
+
+| Build, seed | Stolen on the masters' hosts; the substations' mean | Decisions after over 1 ms | The emulators' p99, ms | Missed | Saved | Probe late |
+|---|---|---|---|---|---|---|
+| 0.7.0, 1201 | 16, 9; 14% | 3.3% | 6.2, 1.1 | 14.9% | 24 | 8.4% |
+| 0.7.0, 1202 | 32, 11; 17% | 4.9% | 9.1, 1.4 | 11.7% | 15 | 8.9% |
+| Without the change, 1201 | 11, 23; 17% | 6.7% | 2.2, 3.8 | 25.5% | | 11.2% |
+| Without the change, 1202 | 13, 30; 16% | 8.2% | 2.7, 6.8 | 18.6% | 28 | 12.0% |
+| With it, 1201 | 6, 41; 21% | 0.5% | 0.5, 6.5 | 36.5% | | 23.3% |
+| With it, 1202 | 11, 14; 19% | 0.3% | 0.9, 0.8 | 17.5% | 8 | 11.1% |
+
+The delays that it aims at fell as predicted, which is worth about one point. **The totals show no gain,** because the hosts' noise moves them by ten. In the two runs of seed 1201 without a count, the grid simulator's host stalled too, and it lagged by 170 and 260 ms at p99.
+In the worst run, the probe of the host with 41% stolen was late for 24% of its datagrams, against 8% at 30% without polling. One run cannot tell whether polling did that; `--no-busy-polling` turns it off.
+
 ## What stands in the way
 
 A polling master on the noisy host still reads 13% of its datagrams over 1 ms late, because its core is taken from it. The probe's one-way time exceeds 4 ms for 6% of its datagrams even from the quiet host. Only quieter machines remove those.
+
+The run with the change and seed 1202 still missed 1.6 times as much as its probe. Of its 236 traced misses, 202 were late at the target, against 151 by the probe's share; 17 were the interlock's alone, and 9 were stalls between the verification and the trip signal.
