@@ -53,12 +53,15 @@ Slices of 250 ms could hide a cost of constant polling, so storms of 1,360 fault
 |---|---|---|---|---|---|---|
 | 0.7.0, 1201 | 16, 9; 14% | 3.3% | 6.2, 1.1 | 14.9% | 24 | 8.4% |
 | 0.7.0, 1202 | 32, 11; 17% | 4.9% | 9.1, 1.4 | 11.7% | 15 | 8.9% |
+| 0.7.0, 1203 | 13, 9; 22% | 4.4% | 1.9, 1.2 | 30.6% | 17 | 19.7% |
 | Without the change, 1201 | 11, 23; 17% | 6.7% | 2.2, 3.8 | 25.5% | | 11.2% |
 | Without the change, 1202 | 13, 30; 16% | 8.2% | 2.7, 6.8 | 18.6% | 28 | 12.0% |
+| Without the change, 1203 | 14, 10; 20% | 5.0% | 1.8, 1.4 | 25.5% | 24 | 14.7% |
 | With it, 1201 | 6, 41; 21% | 0.5% | 0.5, 6.5 | 36.5% | | 23.3% |
 | With it, 1202 | 11, 14; 19% | 0.3% | 0.9, 0.8 | 17.5% | 8 | 11.1% |
+| With it, 1203 | 24, 6; 22% | 0.2% | 3.0, 0.5 | 23.2% | 9 | 16.6% |
 
-The delays that it aims at fell as predicted, which is worth about one point. **The totals show no gain,** because the hosts' noise moves them by ten. In the two runs of seed 1201 without a count, the grid simulator's host stalled too, and it lagged by 170 and 260 ms at p99.
+The delays that it aims at fell as predicted, which is worth about one point. **The totals cannot show that,** because the hosts' noise moves them by ten. They were 1.4 to 1.6 times the probe's with the change, 1.6 to 2.3 without, and 1.3 to 1.8 with 0.7.0. In the two runs of seed 1201 without a count, the grid simulator's host stalled too, and it lagged by 170 and 260 ms at p99.
 In the worst run, the probe of the host with 41% stolen was late for 24% of its datagrams, against 8% at 30% without polling. One run cannot tell whether polling did that; `--no-busy-polling` turns it off.
 
 ## What stands in the way
