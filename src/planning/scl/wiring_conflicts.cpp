@@ -29,7 +29,7 @@ void add_sampled_signals(const SampledValuesInput& input, std::vector<WiredSigna
 }
 
 /// Omits the trip inputs, because one relay may trip several breakers.
-std::vector<WiredSignal> list_wired_signals(const EquipmentConfig& equipment) {
+std::vector<WiredSignal> list_wired_signals(const EquipmentConfig& equipment, const SubstationConfig& substation) {
   std::vector<WiredSignal> signals;
   const SampledValuesConfig streams = equipment.sampled_values.value_or(SampledValuesConfig{});
   for (const SampledValuesInput& input : streams.inputs) {
@@ -41,7 +41,14 @@ std::vector<WiredSignal> list_wired_signals(const EquipmentConfig& equipment) {
     signals.push_back(
         {{kind, input.disconnector.value_or(input.terminal)}, {input.gocb_ref, input.entry_index}, input.conf_rev});
   }
-  const GooseTripConfig trips = equipment.goose_trips.value_or(GooseTripConfig{});
+  GooseTripConfig trips = equipment.goose_trips.value_or(GooseTripConfig{});
+  if (equipment.goose_trips && trips.terminals.empty()) {
+    for (const TerminalConfig& terminal : substation.terminals) {
+      if (!terminal.opposite_of) {
+        trips.terminals.push_back(terminal.name);
+      }
+    }
+  }
   for (std::size_t index = 0; index < trips.terminals.size(); ++index) {
     if (!trips.terminals[index].starts_with(GooseTripConfig::kSparePrefix)) {
       signals.push_back({{SignalKind::trip_output, trips.terminals[index]}, {trips.gocb_ref, index}, trips.conf_rev});
@@ -78,10 +85,10 @@ std::string describe_conflict(const std::vector<WiredSignal>& configured, const 
 std::vector<WiringConflict> find_wiring_conflicts(const SubstationDaemonConfig& existing,
                                                   const EquipmentConfig& imported) {
   const std::vector<SignalTarget> targets = list_signal_targets(existing.substation);
-  std::vector<WiredSignal> configured = list_wired_signals(existing.equipment);
+  std::vector<WiredSignal> configured = list_wired_signals(existing.equipment, existing.substation);
   std::erase_if(configured, [&](const WiredSignal& signal) { return std::ranges::count(targets, signal.target) == 0; });
   std::vector<WiringConflict> conflicts;
-  for (const WiredSignal& signal : list_wired_signals(imported)) {
+  for (const WiredSignal& signal : list_wired_signals(imported, existing.substation)) {
     if (std::string problem = describe_conflict(configured, signal); !problem.empty()) {
       conflicts.push_back({signal.target, std::move(problem)});
     }

@@ -196,6 +196,16 @@ TEST_F(EquipmentImportTest, AMappingWithOutdatedNamesExchangesNoSourceWithoutThe
   EXPECT_EQ(get_error(), "no error");
 }
 
+TEST_F(EquipmentImportTest, MovesNoTripOutputOfTheDefaultOrderWithoutTheOption) {
+  config.equipment = import_example().equipment;
+  std::vector<std::string>& terminals = config.equipment.goose_trips.value().terminals;
+  ASSERT_NE(terminals.at(0), config.substation.terminals.at(0).name);
+  terminals.clear();
+  EXPECT_THAT(get_error(), testing::ContainsRegex("trip_output .*: its source is configured for"));
+  options.replaces_scales = true;
+  EXPECT_EQ(get_error(), "no error");
+}
+
 TEST_F(EquipmentImportTest, NamesEachOptionalSignalThatIsNotMapped) {
   config.equipment = import_example().equipment;
   replace_text(mapping, "CAL/D1/Q02/BC1,reversed,CAL_MUB", "");
