@@ -17,8 +17,8 @@ its id when one busbar leaves it. Only the planner looked for blocks, so it coul
 ## Decision
 
 - `record_predecessors()` compares two plans and keeps, in the registry, each zone's and breaker's transitive predecessors. A bus zone continues those that had one of its buses, and an added or removed one also follows its bays.
-  A branch continues one with its name and substations, or else with its substations, or else one that was rerouted or [cut](bugs/late-block-lapsed-at-a-cut-in.md). A breaker continues the same device, or else one that bounded its branch in that substation. The second choices cover a rename without `--rename`. They can only add a
-  block, and the planner still refuses such a revision if it sees one.
+  A branch continues one with its name and substations, and one with its buses. A breaker continues the same device, or else one that bounded its branch in that substation. [What that leaves unmatched](unmatched-plant.md) passes to all plant
+  that is added there. These choices can only add a block, and the planner still refuses such a revision if it sees one.
 - **Generations.** The first design had none, and was wrong: after "A + B" has become "A" and "B", `block --zone A` would replace the order that binds B. So a zone that keeps its id through a split or join gets a new generation, which an order signs in an optional
   field. Each generation is a setting of its own. Orders of earlier releases have generation 0, and keep their bytes and signatures.
 - **Lifting.** `wabp unblock` of one successor first confirms a copy for each other one, as a rollout does, and then reverses the inherited order. Two concurrent commands can leave a copy in force, but never lift one too many.

@@ -10,6 +10,7 @@
 
 **Fix:** A name matches only if the branch still has all its substations, and the block check refuses a blocked branch unless one successor has them all. So the block stays on W0-W1 in the exchange, and the cut-in is refused.
 
-**Cost:** That refusal, as in 0.7.0. A branch that ends at other buses of the same substations counts as the same, so an undeclared exchange of names between two of those still moves the block with the name.
+**Cost:** That refusal, as in 0.7.0. A branch that ends at other buses of the same substations counts as the same, so an undeclared exchange of names between two of those at first still moved the block with the name. A branch now also continues the one that had its buses, so the block binds both lines until one is lifted.
+Two circuits between the same buses have nothing but their names, and exchanging those is taken for a correction of their data.
 
-**Tests:** `Lineage.BlockStaysOnItsLineAfterAnUndeclaredExchangeOfNames`, `StationOrderTest.RevisionThatReroutesABlockedLineIsRefused`.
+**Tests:** `Lineage.BlockStaysOnItsLineAfterAnUndeclaredExchangeOfNames`, `Lineage.BlockBindsBothLinesAfterAnUndeclaredExchangeOfNamesInTheSameSubstations`, `StationOrderTest.RevisionThatReroutesABlockedLineIsRefused`.

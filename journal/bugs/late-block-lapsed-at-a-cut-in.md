@@ -12,4 +12,6 @@
 
 **Cost:** None measured. Pairing all removed and added breakers at a bus was rejected, because an unrelated new line would inherit the block. So a line that gets both another end and another name, or two new substations at once, is still new plant.
 
+**Later:** [A general rule](../unmatched-plant.md) replaced this one.
+
 **Test:** `Lineage.BothSectionsAndTheRemainingBreakerKeepTheirBlocksAfterACutIn`.

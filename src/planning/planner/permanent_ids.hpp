@@ -115,6 +115,18 @@ struct ZoneLineage {
 };
 BOOST_DESCRIBE_STRUCT(ZoneLineage, (), (zone, generation, predecessors))
 
+/// A removed zone or breaker whose successor the planner could not identify. Its plant may remain under another name,
+/// or return in a later revision, so each element of its kind that is added in `substations` inherits its orders.
+struct UnmatchedPlant {
+  /// A ZoneId or, without `zone_kind`, a TerminalId.
+  std::uint32_t id = 0;
+  std::optional<ZoneKind> zone_kind;
+  /// A zone's last owner.
+  std::optional<AreaId> area;
+  std::vector<NodeId> substations;
+};
+BOOST_DESCRIBE_STRUCT(UnmatchedPlant, (), (id, zone_kind, area, substations))
+
 /// Every id that a plan has ever assigned. A removed element keeps its entry, so its id goes to no other element. Of
 /// two entries that match an element, the later one holds.
 struct IdRegistry {
@@ -140,11 +152,12 @@ struct IdRegistry {
   std::optional<std::vector<ZoneLineage>> zone_lineages;
   /// In ascending order of BreakerPredecessor::breaker.
   std::optional<std::vector<BreakerPredecessor>> breaker_predecessors;
+  std::optional<std::vector<UnmatchedPlant>> unmatched_plant;
 };
 BOOST_DESCRIBE_STRUCT(IdRegistry, (),
                       (plan_id, substations, areas, buses, branches, terminals, zone_moves, removed_zones,
                        zones_with_gained_breakers, breakers, disconnectors, last_renames, zone_lineages,
-                       breaker_predecessors))
+                       breaker_predecessors, unmatched_plant))
 
 inline std::span<const RemovedZone> get_removed_zones(const IdRegistry& registry) {
   return registry.removed_zones ? std::span(*registry.removed_zones) : std::span<const RemovedZone>();

@@ -31,6 +31,17 @@ class Lineage : public RevisionTest {
     directory.write_file("grid/" + table, directory.read_file("grid/" + table) + row + "\n");
   }
 
+  std::string find_line_row(const std::string& name) const {
+    const std::string rows = directory.read_file("grid/lines.csv");
+    const std::size_t start = rows.find("\n" + name + ",") + 1;
+    return rows.substr(start, rows.find('\n', start) - start);
+  }
+
+  /// Appends a line with `name_and_ends`, and the other columns of `row`.
+  void append_line(const std::string& name_and_ends, const std::string& row) const {
+    append_row("lines.csv", name_and_ends + row.substr(row.find(',', row.find(',', row.find(',') + 1) + 1)));
+  }
+
   OperatorOrder make_block(OrderScope scope, const std::string& name) const {
     const std::vector<ZoneConfig> zones = read_master().master.zones;
     OperatorOrder order{.scope = scope,
@@ -109,16 +120,94 @@ TEST_F(Lineage, NodeThatBecomesABusbarInheritsTheBlockOfItsLine) {
   EXPECT_THAT(list_bound_names(make_block(OrderScope::zone, "ASH-BEL-1")), UnorderedElementsAre("ASH-BEL-1"));
 }
 
-TEST_F(Lineage, UndeclaredRenameKeepsTheBlockButAnotherLineGetsNone) {
+TEST_F(Lineage, UndeclaredRenameKeepsTheBlockOnItsLineAlone) {
   const OperatorOrder renamed = make_block(OrderScope::zone, "BEL-LIN");
-  const OperatorOrder removed = make_block(OrderScope::zone, "DAL-FEN");
-  const OperatorOrder removed_breaker = make_block(OrderScope::breaker, "DAL-FEN at FEN230");
   replace_text("lines.csv", "BEL-LIN,", "North,");
   replace_text("lines.csv", "DAL-FEN,DAL230B", "LIN-FEN,LIN230");
   plan_grid();
   EXPECT_THAT(list_bound_names(renamed), UnorderedElementsAre("North"));
-  EXPECT_THAT(list_bound_names(removed), IsEmpty());
-  EXPECT_THAT(list_bound_names(removed_breaker), IsEmpty());
+}
+
+TEST_F(Lineage, LineThatIsReroutedUnderANewNameKeepsItsBlocks) {
+  const OperatorOrder line = make_block(OrderScope::zone, "DAL-FEN");
+  const OperatorOrder breaker = make_block(OrderScope::breaker, "DAL-FEN at FEN230");
+  const OperatorOrder failure = make_block(OrderScope::zone, "breaker of DAL-FEN at FEN230");
+  replace_text("lines.csv", "DAL-FEN,DAL230B", "LIN-FEN,LIN230");
+  plan_grid();
+  EXPECT_THAT(list_bound_names(line), UnorderedElementsAre("LIN-FEN"));
+  EXPECT_THAT(list_bound_names(breaker), UnorderedElementsAre("LIN-FEN at FEN230"));
+  EXPECT_THAT(list_bound_names(failure), UnorderedElementsAre("breaker of LIN-FEN at FEN230"));
+}
+
+TEST_F(Lineage, RemovedLinePassesItsBlocksToThoseThatLaterRevisionsAddAtItsEnds) {
+  const OperatorOrder line = make_block(OrderScope::zone, "EAS-FEN");
+  const OperatorOrder breaker = make_block(OrderScope::breaker, "EAS-FEN at FEN230");
+  const std::string removed_row = find_line_row("EAS-FEN");
+  replace_text("lines.csv", removed_row + "\n", "");
+  append_line("Unrelated,BEL230,LIN230", removed_row);
+  plan_grid();
+  EXPECT_THAT(list_bound_names(line), IsEmpty());
+  EXPECT_THAT(list_bound_names(breaker), IsEmpty());
+  append_line("First,LIN230,FEN230", removed_row);
+  plan_grid();
+  append_line("Second,BEL230,FEN230", removed_row);
+  plan_grid();
+  EXPECT_THAT(list_bound_names(line), UnorderedElementsAre("First", "Second"));
+  EXPECT_THAT(list_bound_names(breaker), UnorderedElementsAre("First at FEN230", "Second at FEN230"));
+  EXPECT_THAT(list_bound_names(make_block(OrderScope::zone, "First")), UnorderedElementsAre("First"));
+  append_row("lines.csv", removed_row);
+  plan_grid();
+  EXPECT_THAT(list_bound_names(make_block(OrderScope::zone, "EAS-FEN")), UnorderedElementsAre("EAS-FEN"));
+  EXPECT_THAT(list_bound_names(make_block(OrderScope::breaker, "EAS-FEN at FEN230")),
+              UnorderedElementsAre("EAS-FEN at FEN230"));
+}
+
+TEST_F(Lineage, EverySectionKeepsTheBlockAfterTwoSubstationsAreCutIn) {
+  const OperatorOrder line = make_block(OrderScope::zone, "EAS-FEN");
+  const OperatorOrder breaker = make_block(OrderScope::breaker, "EAS-FEN at FEN230");
+  const std::string row = find_line_row("EAS-FEN");
+  replace_text("lines.csv", row + "\n", "");
+  for (const char* section : {"First,EAS230,BEL230", "Middle,BEL230,LIN230", "Last,LIN230,FEN230"}) {
+    append_line(section, row);
+  }
+  plan_grid();
+  EXPECT_THAT(list_bound_names(line), UnorderedElementsAre("First", "Middle", "Last"));
+  EXPECT_THAT(list_bound_names(breaker), UnorderedElementsAre("Last at FEN230"));
+}
+
+TEST_F(Lineage, CouplerThatMovesFromTheLinesToTheBreakersKeepsItsBlock) {
+  append_row("buses.csv", "FEN230B,Fenwick,230,10,0");
+  append_line("BC,FEN230,FEN230B", find_line_row("EAS-FEN"));
+  plan_grid();
+  const OperatorOrder coupler = make_block(OrderScope::breaker, "BC at FEN230");
+  replace_text("lines.csv", find_line_row("BC") + "\n", "");
+  append_row("buses.csv", "FEN_N1,Fenwick,230,0,0\nFEN_N2,Fenwick,230,0,0");
+  append_row("breakers.csv", "BC,FEN230,FEN230B,breaker,,\nQ1,FEN230,FEN_N1,breaker,,\nQ2,FEN230B,FEN_N2,breaker,,");
+  replace_text("lines.csv", "EAS230,FEN230", "EAS230,FEN_N1");
+  replace_text("lines.csv", "DAL230B,FEN230", "DAL230B,FEN_N2");
+  plan_grid();
+  EXPECT_THAT(list_bound_names(coupler), testing::Contains("BC"));
+}
+
+TEST_F(Lineage, UndeclaredRenameOfASubstationKeepsItsBlocks) {
+  const OperatorOrder bus = make_block(OrderScope::zone, "FEN230");
+  const OperatorOrder breaker = make_block(OrderScope::breaker, "EAS-FEN at FEN230");
+  for (const auto& table : std::filesystem::directory_iterator(grid_path)) {
+    const std::string rows = boost::replace_all_copy(directory.read_file(table.path()), "Fenwick", "Garth");
+    directory.write_file(table.path(), boost::replace_all_copy(rows, "FEN", "GAR"));
+  }
+  plan_grid();
+  EXPECT_THAT(list_bound_names(bus), UnorderedElementsAre("GAR230"));
+  EXPECT_THAT(list_bound_names(breaker), testing::Contains("EAS-GAR at GAR230"));
+}
+
+TEST_F(Lineage, BlockBindsBothLinesAfterAnUndeclaredExchangeOfNamesInTheSameSubstations) {
+  const OperatorOrder line = make_block(OrderScope::zone, "ASH-BEL-1");
+  replace_text("lines.csv", "ASH-BEL-1,", "Temporary,");
+  replace_text("lines.csv", "ASH-BEL-2,", "ASH-BEL-1,");
+  replace_text("lines.csv", "Temporary,", "ASH-BEL-2,");
+  plan_grid();
+  EXPECT_THAT(list_bound_names(line), UnorderedElementsAre("ASH-BEL-1", "ASH-BEL-2"));
 }
 
 TEST_F(Lineage, BlockStaysOnItsLineAfterAnUndeclaredExchangeOfNames) {

@@ -10,6 +10,7 @@ import subprocess
 from pathlib import Path
 from typing import Any
 
+from block_tracker import BlockTracker
 from grid_editor import GridEditor
 from physical_grid import Line, Node, PhysicalGrid, Settings
 from station_files import StationFile, Table, check_condition
@@ -50,6 +51,7 @@ class RevisionSequence:
         check_condition(result.returncode < 2, result.stderr)
         self.files = self.read_files()
         self.check_ids()
+        self.block_tracker = BlockTracker(self.grid, self.files.values())
         self.wire_stations()
 
     def plan_grid(self, grid: PhysicalGrid, output_directory: Path, options: list[str],
@@ -214,6 +216,7 @@ class RevisionSequence:
             file.check_equipment(self.input_counts[station], self.booleans[station], self.removed_devices)
         self.check_ids()
         self.check_settings(old_grid)
+        self.block_tracker.check_revision(self.grid, self.files.values())
 
     def check_ids(self) -> None:
         for file in self.files.values():

@@ -5,14 +5,11 @@
 #include <utility>
 
 #include "common/core/succession.hpp"
+#include "planning/planner/revision/unmatched_plant.hpp"
 #include "planning/planner/terminal_builder.hpp"
 
 namespace wabp {
 namespace {
-
-/// Pairs of a permanent id in the previous plan and one in the revised plan.
-template <class Id>
-using SuccessorPairs = std::set<std::pair<Id, Id>>;
 
 template <class Id>
 bool is_continued(const SuccessorPairs<Id>& pairs, Id old_id, Id id) {
@@ -26,11 +23,11 @@ bool is_any_continued(const SuccessorPairs<Id>& pairs, const std::set<Id>& old_i
   });
 }
 
-/// For each of `predicates` in turn, adds the pairs of a removed and an added element for which it holds, among the
-/// elements that have no pair yet.
+/// Returns the pairs of a removed and an added element for which `is_match` holds. Omits the elements of
+/// `excluded_pairs`.
 template <class Id, class Element>
-void add_best_pairs(const std::map<Id, Element>& old_elements, const std::map<Id, Element>& elements,
-                    SuccessorPairs<Id>& pairs, const auto&... predicates) {
+SuccessorPairs<Id> find_pairs(const std::map<Id, Element>& old_elements, const std::map<Id, Element>& elements,
+                              const auto& is_match, const SuccessorPairs<Id>& excluded_pairs = {}) {
   const auto list_unique = [](const std::map<Id, Element>& own, const std::map<Id, Element>& other) {
     std::map<Id, const Element*> unique;
     for (const auto& [id, element] : own) {
@@ -42,84 +39,23 @@ void add_best_pairs(const std::map<Id, Element>& old_elements, const std::map<Id
   };
   std::map<Id, const Element*> removed = list_unique(old_elements, elements);
   std::map<Id, const Element*> added = list_unique(elements, old_elements);
-  const auto add_pairs = [&](const auto& is_match) {
-    for (const auto& [old_id, old_element] : removed) {
-      for (const auto& [id, element] : added) {
-        if (is_match(*old_element, *element)) {
-          pairs.emplace(old_id, id);
-        }
-      }
-    }
-    for (const auto& [old_id, id] : pairs) {
-      removed.erase(old_id);
-      added.erase(id);
-    }
-  };
-  (add_pairs(predicates), ...);
-}
-
-/// The plant of one plan, by permanent ids.
-struct PlantIndex {
-  struct BranchPlant {
-    std::string name;
-    std::set<NodeId> substations;
-  };
-
-  struct BreakerPlant {
-    NodeId substation{};
-    /// Its index in IdRegistry::breakers if it is listed.
-    std::optional<std::uint32_t> listed_index;
-    bool is_feeder = false;
-    BusId bus{};
-    /// The lines and transformers that it bounds.
-    std::set<ZoneId> branches;
-    /// The failure zone of each of its directions, with the zone in front of that.
-    std::map<ZoneId, ZoneId> front_zones;
-  };
-
-  explicit PlantIndex(const Plan& plan) {
-    const PermanentIds& ids = plan.permanent_ids;
-    for (const ZoneConfig& zone : plan.zones) {
-      const ZoneId id = ids.get_id(zone.id);
-      for (const ZoneTerminal& breaker : zone.breakers) {
-        zones.insert(id);
-        if (zone.kind == ZoneKind::bus) {
-          bus_breakers[id].insert(ids.get_id(breaker.terminal));
-        } else if (is_branch_kind(zone.kind)) {
-          branches[id].name = zone.name;
-          branches[id].substations.insert(ids.get_id(breaker.substation));
-          breakers[ids.get_id(breaker.terminal)].branches.insert(id);
-        }
-      }
-    }
-    for (const PlanTerminal& terminal : plan.terminals) {
-      BreakerPlant& breaker = breakers[ids.get_id(terminal.config.get_breaker())];
-      breaker.substation = ids.get_id(terminal.substation);
-      breaker.is_feeder = !terminal.branch && !terminal.switch_index;
-      breaker.bus = ids.buses[terminal.node];
-      if (terminal.switch_index) {
-        breaker.listed_index = ids.breakers.at(*terminal.switch_index);
-      }
-      if (const ZoneConfig& failure = get_breaker_failure_zone(plan, terminal.config.id); can_trip(failure)) {
-        breaker.front_zones[ids.get_id(failure.id)] = ids.get_id(get_front_zone(plan, terminal).id);
-      }
-    }
-    for (BusIndex bus = 0; bus < plan.grid.buses.size(); ++bus) {
-      if (can_trip(get_covering_zone(plan, bus))) {
-        covering_zones[ids.buses[bus]] = ids.get_id(plan.bus_zones[bus]);
+  for (const auto& [old_id, id] : excluded_pairs) {
+    removed.erase(old_id);
+    added.erase(id);
+  }
+  SuccessorPairs<Id> pairs;
+  for (const auto& [old_id, old_element] : removed) {
+    for (const auto& [id, element] : added) {
+      if (is_match(*old_element, *element)) {
+        pairs.emplace(old_id, id);
       }
     }
   }
+  return pairs;
+}
 
-  /// Those that can trip.
-  std::set<ZoneId> zones;
-  std::map<ZoneId, BranchPlant> branches;
-  std::map<ZoneId, std::set<TerminalId>> bus_breakers;
-  std::map<BusId, ZoneId> covering_zones;
-  std::map<TerminalId, BreakerPlant> breakers;
-};
-
-class SuccessorSearch {
+/// Pairs the elements that are the same plant by their names and buses.
+class SuccessorSearch : public PlantSuccessors {
  public:
   SuccessorSearch(const PlantIndex& previous, const PlantIndex& revised) : previous_(previous), revised_(revised) {
     match_branches();
@@ -128,43 +64,24 @@ class SuccessorSearch {
     match_failure_zones();
   }
 
-  SuccessorPairs<ZoneId> zone_pairs;
-  SuccessorPairs<TerminalId> breaker_pairs;
-
  private:
   using BranchPlant = PlantIndex::BranchPlant;
   using BreakerPlant = PlantIndex::BreakerPlant;
 
+  /// Where the name and the buses point to different branches, as after an undeclared exchange of names, both count.
   void match_branches() {
     const auto is_same_branch = [](const BranchPlant& old_branch, const BranchPlant& branch) {
-      return old_branch.name == branch.name && std::ranges::includes(branch.substations, old_branch.substations);
+      return old_branch.buses == branch.buses ||
+             (old_branch.name == branch.name && std::ranges::includes(branch.substations, old_branch.substations));
     };
-    const auto has_same_ends = [](const BranchPlant& old_branch, const BranchPlant& branch) {
-      return old_branch.substations == branch.substations;
-    };
-    std::set<std::set<NodeId>> added_ends;
-    for (const auto& [id, branch] : revised_.branches) {
-      if (!previous_.branches.contains(id)) {
-        added_ends.insert(branch.substations);
-      }
-    }
-    // A rerouted line keeps its name and an end. A cut-in of X replaces A-B with A-X and X-B.
-    const auto has_common_section = [&](const BranchPlant& old_branch, const BranchPlant& branch) {
-      std::set<NodeId> other_ends;
-      std::ranges::set_symmetric_difference(old_branch.substations, branch.substations,
-                                            std::inserter(other_ends, other_ends.end()));
-      return other_ends.size() < old_branch.substations.size() + branch.substations.size() &&
-             (old_branch.name == branch.name || (other_ends.size() > 1 && added_ends.contains(other_ends)));
-    };
-    add_best_pairs(previous_.branches, revised_.branches, zone_pairs, is_same_branch, has_same_ends,
-                   has_common_section);
+    branch_pairs = find_pairs(previous_.branches, revised_.branches, is_same_branch);
+    zone_pairs = branch_pairs;
   }
 
   void match_breakers() {
     const auto has_same_role = [&](const BreakerPlant& old_breaker, const BreakerPlant& breaker) {
       return old_breaker.substation == breaker.substation &&
-             ((old_breaker.branches.empty() && breaker.branches.empty()) ||
-              is_any_continued(zone_pairs, old_breaker.branches, breaker.branches));
+             is_any_continued(zone_pairs, old_breaker.branches, breaker.branches);
     };
     const auto is_same_device = [&](const BreakerPlant& old_breaker, const BreakerPlant& breaker) {
       if (old_breaker.listed_index || breaker.listed_index) {
@@ -174,7 +91,17 @@ class SuccessorSearch {
       return old_breaker.bus == breaker.bus && old_breaker.is_feeder == breaker.is_feeder &&
              (breaker.is_feeder || has_same_role(old_breaker, breaker));
     };
-    add_best_pairs(previous_.breakers, revised_.breakers, breaker_pairs, is_same_device, has_same_role);
+    device_pairs = find_pairs(previous_.breakers, revised_.breakers, is_same_device);
+    identified_pairs = find_pairs(previous_.breakers, revised_.breakers, has_same_role, device_pairs);
+    identified_pairs.insert(device_pairs.begin(), device_pairs.end());
+    // A feeder or coupler may have moved within its substation, and a branch may have taken over another's bay.
+    const auto may_be_same_bay = [](const BreakerPlant& old_breaker, const BreakerPlant& breaker) {
+      return old_breaker.branches.empty() && breaker.branches.empty()
+                 ? old_breaker.substation == breaker.substation
+                 : old_breaker.bus == breaker.bus && !old_breaker.listed_index && !breaker.listed_index;
+    };
+    breaker_pairs = find_pairs(previous_.breakers, revised_.breakers, may_be_same_bay, device_pairs);
+    breaker_pairs.insert(identified_pairs.begin(), identified_pairs.end());
   }
 
   /// A zone continues those that had one of its buses, but a node passes nothing from one branch to another. An added
@@ -333,7 +260,8 @@ std::set<std::pair<ZoneId, ZoneId>> find_zone_successors(const Plan& previous, c
 void record_predecessors(const Plan& previous, Plan& plan) {
   const PlantIndex previous_plant = index_previous_plant(previous, plan);
   const PlantIndex revised_plant(plan);
-  const SuccessorSearch search(previous_plant, revised_plant);
+  SuccessorSearch search(previous_plant, revised_plant);
+  pair_unmatched_plant(previous_plant, revised_plant, search, plan.registry);
   record_breaker_predecessors(search.breaker_pairs, revised_plant, plan.registry);
   record_zone_predecessors(search.zone_pairs, previous_plant, revised_plant, plan.registry);
 }

@@ -87,10 +87,45 @@ class OwnershipAssignment {
     }
   }
 
+  /// Returns the last owner of each zone of IdRegistry::unmatched_plant that the running files lack, if it still runs.
+  std::map<ZoneId, AreaId> list_unmatched_owners() const {
+    std::set<AreaId> running_areas;
+    for (const auto& [id, zone] : running_) {
+      running_areas.insert(zone.area);
+    }
+    std::map<ZoneId, AreaId> owners;
+    for (const UnmatchedPlant& plant : plan_.registry.unmatched_plant.value_or(std::vector<UnmatchedPlant>())) {
+      if (plant.area && running_areas.contains(*plant.area) && !running_.contains(ZoneId{plant.id})) {
+        owners[ZoneId{plant.id}] = *plant.area;
+      }
+    }
+    return owners;
+  }
+
+  /// Returns another area that has the orders on one of `owners` which the added `zone` is the first to continue.
+  std::optional<AreaId> find_foreign_owner(const ZoneConfig& zone, const std::map<ZoneId, AreaId>& owners) const {
+    for (const ZonePredecessor& predecessor : zone.get_predecessors()) {
+      const auto has_inherited = [&](const ZonePredecessor& other) {
+        return running_.contains(other.zone) && continues_zone(running_.at(other.zone), predecessor.zone, 0);
+      };
+      if (const auto owner = owners.find(predecessor.zone);
+          owner != owners.end() && owner->second != zone.area && !running_.contains(zone.id) &&
+          std::ranges::none_of(zone.get_predecessors(), has_inherited)) {
+        return owner->second;
+      }
+    }
+    return std::nullopt;
+  }
+
   /// Only a rollout takes orders to another area. It releases the predecessors there, so that they take no later one.
   void add_successor_moves() {
+    const std::map<ZoneId, AreaId> unmatched_owners = list_unmatched_owners();
     for (const auto& [id, zone] : planned_) {
       if (!list_predecessor_areas(zone, running_, planned_).empty()) {
+        add_move(zone);
+      }
+      if (const std::optional<AreaId> owner = find_foreign_owner(zone, unmatched_owners)) {
+        last_owners_[id] = *owner;
         add_move(zone);
       }
       for (const ZoneConfig* predecessor : list_foreign_predecessors(zone, running_)) {
