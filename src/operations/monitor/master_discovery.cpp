@@ -18,7 +18,7 @@ namespace {
 namespace fs = std::filesystem;
 
 MasterDaemonConfig read_config(const fs::path& file, std::optional<ZoneId> zone) {
-  return zone ? read_master_config_for_zone(file, *zone) : read_master_config(file);
+  return zone ? read_master_config_for_zone(file, *zone) : read_master_config_for_client(file);
 }
 
 std::set<fs::path> list_master_configs(const fs::path& nodes_directory) {

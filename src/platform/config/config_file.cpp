@@ -74,17 +74,30 @@ void resolve_relative_paths(T& value, const std::filesystem::path& directory) {
   }
 }
 
-template <class Config>
-Config read_daemon_config(const std::filesystem::path& file, const toml::table& document) {
+template <class Config, class Validator>
+Config read_daemon_config(const std::filesystem::path& file, const toml::table& document, Validator validate) {
   const char* other_role = std::is_same_v<Config, MasterDaemonConfig> ? "substation" : "master";
   if (const toml::table* table = document[other_role].as_table()) {
     throw InputError(fmt::format("{0}:{1}: [{2}]: this is a configuration for wabp-{2}", file.string(),
                                  table->source().begin.line, other_role));
   }
   auto config = read_document<Config>(document);
-  validate_config(config, document);
+  validate(config);
   resolve_relative_paths(config, file.parent_path());
   return config;
+}
+
+template <class Config>
+Config read_daemon_config(const std::filesystem::path& file, const toml::table& document) {
+  return read_daemon_config<Config>(file, document, [&](const Config& config) { validate_config(config, document); });
+}
+
+MasterDaemonConfig read_client_config(const std::filesystem::path& file, const toml::table& document) {
+  return read_daemon_config<MasterDaemonConfig>(file, document, [&](MasterDaemonConfig& config) {
+    const auto authority = std::exchange(config.master.area.authority, {});
+    validate_config(config, document);
+    config.master.area.authority = authority;
+  });
 }
 
 void check_private_file(const std::filesystem::path& file) {
@@ -117,12 +130,16 @@ MasterDaemonConfig read_master_config(const std::filesystem::path& file) {
   return read_daemon_config<MasterDaemonConfig>(file, parse_toml_file(file));
 }
 
+MasterDaemonConfig read_master_config_for_client(const std::filesystem::path& file) {
+  return read_client_config(file, parse_toml_file(file));
+}
+
 MasterDaemonConfig read_master_config_for_zone(const std::filesystem::path& file, ZoneId zone) {
   constexpr std::string_view kZoneHeader = "\n[[master.zones]]\nid = ";
   const std::string selected_header = fmt::format("{}{}", kZoneHeader, to_underlying(zone));
   const std::string text = (std::ostringstream() << std::ifstream(file).rdbuf()).str();
   if (text.find("[master.zones.") != std::string::npos) {
-    return read_master_config(file);  // A subtable belongs to whichever zone precedes it.
+    return read_master_config_for_client(file);  // A subtable belongs to whichever zone precedes it.
   }
   // Skips the other zones' tables where they have the layout of write_config_file().
   std::string kept_text;
@@ -134,9 +151,9 @@ MasterDaemonConfig read_master_config_for_zone(const std::filesystem::path& file
     rest.remove_prefix(table.size());
   }
   try {
-    return read_daemon_config<MasterDaemonConfig>(file, parse_toml_text(kept_text, file));
+    return read_client_config(file, parse_toml_text(kept_text, file));
   } catch (const InputError&) {
-    return read_master_config(file);  // Reports the true line.
+    return read_master_config_for_client(file);  // Reports the true line.
   }
 }
 

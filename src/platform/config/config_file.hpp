@@ -25,7 +25,11 @@ std::string format_config(const DaemonConfig& config);
 /// Reads either kind of configuration without validating it. Relative paths stay relative.
 DaemonConfig read_config_as_written(const std::filesystem::path& file);
 
-/// As read_master_config(), but faster because it may omit the zones other than `zone`.
+/// As read_master_config(), but accepts any `authority` timers. A client does not use them, and must reach a master
+/// that runs with values which only an earlier release allowed.
+MasterDaemonConfig read_master_config_for_client(const std::filesystem::path& file);
+
+/// As read_master_config_for_client(), but faster because it may omit the zones other than `zone`.
 MasterDaemonConfig read_master_config_for_zone(const std::filesystem::path& file, ZoneId zone);
 
 /// Paths are written as given.

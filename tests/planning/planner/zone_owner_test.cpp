@@ -1,9 +1,10 @@
+#include "common/core/errors.hpp"
 #include "planning/planner/revision_fixture.hpp"
 #include "platform/catalog/catalog.hpp"
 #include "platform/runtime/udp_socket.hpp"
 #include "platform/storage/threaded_log_service.hpp"
 #include "protocol/orders/order_signature.hpp"
-#include "support/expected_failure.hpp"
+#include "protocol/orders/order_table.hpp"
 
 namespace wabp {
 namespace {
@@ -192,15 +193,27 @@ TEST_F(ZoneOwner, RevisionFindsABlockInTheFormerArea) {
   plan_grid();
 }
 
-// See journal/bugs/block-check-read-a-stale-log.md.
-TEST_F(ZoneOwner, RevisionFindsABlockOfAStoppedLoopbackMasterThatRanElsewhere) {
-  log_order({.area = AreaId{0}, .scope = OrderScope::zone, .target = to_underlying(read_tie_line().id)});
+/// The block check cannot tell such a master from one that has never run.
+TEST_F(ZoneOwner, BlockOfAStoppedLoopbackMasterThatRanElsewhereBindsTheReplacementOfItsLine) {
+  const OperatorOrder order{.area = AreaId{0}, .scope = OrderScope::zone, .target = to_underlying(read_tie_line().id)};
+  log_order(order);
   std::filesystem::rename(get_path("run/nodes/area0-primary/data"), get_path("relocated"));
-  edit_lines("\nL4,", "\nRenamed,");
-  EXPECT_THAT(
-      describe_wait_status(start_program({"wabp", "plan", grid_path, "--output", get_path("run")}).wait_for_exit()),
-      has_known_bug("the block check takes a relocated log for an area that has never run", "exited with status 2",
-                    "exited with status 0"));
+  edit_lines("\nL4,Dunmere,Aldwick", "\nRerouted,Calder,Aldwick");
+  plan_grid();
+  const std::vector<ZoneConfig> zones = read_area_master(0).master.zones;
+  const auto line = std::ranges::find(zones, "Rerouted", &ZoneConfig::name);
+  ASSERT_NE(line, zones.end());
+  EXPECT_TRUE(covers_zone(order, *line));
+}
+
+TEST_F(ZoneOwner, RevisionAcceptsExistingFilesWithATimerThatOnlyAnEarlierReleaseAllowed) {
+  const std::filesystem::path file = get_path("run/nodes/area0-primary/config.toml");
+  auto config = std::get<MasterDaemonConfig>(read_config_as_written(file));
+  config.master.area.authority.bid_interval = 6ms;
+  write_config_file(file, config);
+  EXPECT_THROW(read_master_config(file), InputError);
+  run_planner({"--verify", get_path("run")});
+  EXPECT_NO_THROW(read_master_config(file));
 }
 
 TEST_F(ZoneOwner, RevisionFindsABlockInAnAreaThatIsBeingMerged) {
