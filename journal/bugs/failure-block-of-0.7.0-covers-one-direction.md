@@ -1,15 +1,16 @@
 # A block of a breaker's failure from 0.7.0 covers one direction
 
-**Open.** Release 0.7.0 has it too, and the fix for new orders does not reach stored ones.
+**Fixed within one area, and open between two.** Release 0.7.0 has it too.
 
 **Found by.** An independent tester (a model).
 
 **How it shows.** With 0.7.0, run `block --zone "breaker of CB2"` on a middle breaker, and upgrade every node. The status lists the block, and "breaker of CB2 (reverse)" is armed.
 
-**Cause.** Only `run_order_command()` knows the other direction, and it signs a second order. Release 0.7.0 signed one.
+**Cause.** Only `run_order_command()` knew the other direction, and it signs a second order. Release 0.7.0 signed one.
 
-**Workaround.** Give the order again, as the changelog's upgrade steps say.
+**Fix.** `OrderTable` applies a block or shadow mode of either direction to both, and the status shows that. `covers_breaker()` is unchanged, because the lifting of inherited orders would take the other direction for a successor.
 
-**Possible fix.** Let `covers_breaker()` bind both directions.
+**What remains.** If the two lines of a middle breaker belong to different areas, so do its directions. The masters and far ends of the second area never get the first area's order. The breaker's own substation has it, but could withhold only its own
+breakers. Give the order again, as the changelog's upgrade steps say.
 
-**Test.** `StationOrderTest.SingleStoredOrderOnABreakersFailureCoversBothDirections`, an expected failure.
+**Tests.** `StationOrderTest.SingleStoredOrderOnABreakersFailureCoversBothDirections`. `SingleStoredOrderOnABreakersFailureCoversItsDirectionInAnotherArea` is the expected failure.

@@ -60,10 +60,21 @@ OrderedJson describe_test_result(const AreaCatalog& catalog, NodeId substation, 
       catalog, {catalog.get_master().id, substation, result.order_issued_at, result.verdict, result.latency});
 }
 
-/// Omits the orders for other plant.
+/// Omits the orders for other plant, and adds one for the other direction of each blocked breaker failure.
 std::vector<OperatorOrder> list_effective_orders(const MasterConfig& config, const MasterStatus& status) {
   std::vector<OperatorOrder> orders = status.active_orders;
   std::erase_if(orders, [&](const OperatorOrder& order) { return targets_other_plant(order, config.zones); });
+  for (const OperatorOrder& order : std::vector(orders)) {
+    for (const ZoneConfig& zone : config.zones) {
+      const bool is_bound = order.scope == OrderScope::zone && covers_zone(order, zone);
+      if (const ZoneConfig* opposite = is_bound ? find_opposite_zone(zone, config.zones) : nullptr) {
+        orders.push_back({.action = order.action,
+                          .scope = order.scope,
+                          .target = to_underlying(opposite->id),
+                          .zone_generation = opposite->generation.value_or(0)});
+      }
+    }
+  }
   return orders;
 }
 

@@ -117,13 +117,11 @@ void add_opposite_zone(const Catalogs& catalogs, OrderTarget& target) {
     return;
   }
   const ZoneTerminal& terminal = zone->terminals.front();
-  const ZoneConfig* opposite = find_catalog_zone(catalogs, [&](const ZoneConfig& other) {
-    return other.kind == zone->kind && other.terminals.front().substation == terminal.substation &&
-           (other.name == zone->name + kOppositeTerminalSuffix || other.name + kOppositeTerminalSuffix == zone->name);
-  });
-  if (opposite != nullptr) {
-    target.opposite_zone = opposite->id;
-    return;
+  for (const AreaCatalog* catalog : catalogs) {
+    if (const ZoneConfig* opposite = find_opposite_zone(*zone, catalog->get_master().zones)) {
+      target.opposite_zone = opposite->id;
+      return;
+    }
   }
   // Only a listed breaker has two directions, and those of one that bounds a bus are in the area of that bus.
   const auto is_bounded_bus = [&](const ZoneConfig& other) {

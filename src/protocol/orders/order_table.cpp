@@ -138,10 +138,12 @@ bool OrderTable::ends_inhibition(const OperatorOrder& order) const {
 }
 
 bool OrderTable::has_zone_shadow_mode(const ZoneConfig& zone) const {
+  const ZoneConfig* opposite = settings_.empty() ? nullptr : find_opposite_zone(zone, zones_);
   const SignedOrder* area_shadow = find_setting_order({.action = OrderAction::shadow_on, .scope = OrderScope::area});
   return std::ranges::any_of(settings_, [&](const Setting& setting) {
     const OperatorOrder& order = setting.latest.signed_order.order;
-    return order.action == OrderAction::shadow_on && order.scope == OrderScope::zone && covers_zone(order, zone) &&
+    return order.action == OrderAction::shadow_on && order.scope == OrderScope::zone &&
+           (covers_zone(order, zone) || (opposite != nullptr && covers_zone(order, *opposite))) &&
            !targets_other_plant(order, zones_) &&
            (area_shadow == nullptr || !lifts_zone_shadow_mode(area_shadow->order, order));
   });
@@ -161,6 +163,12 @@ void OrderTable::update_blocks(std::uint32_t setting_index) {
   };
   add_block(order.target);
   for_each_bound_target(order, zones_, add_block);
+  for (const ZoneConfig& zone : zones_) {
+    const bool is_bound = order.scope == OrderScope::zone && covers_zone(order, zone);
+    if (const ZoneConfig* opposite = is_bound ? find_opposite_zone(zone, zones_) : nullptr) {
+      add_block(to_underlying(opposite->id));
+    }
+  }
 }
 
 void OrderTable::update_zone_inhibition(const ZoneConfig& zone) {
@@ -207,6 +215,9 @@ void OrderTable::store_order(const SignedOrder& signed_order) {
     for (const ZoneConfig& zone : zones_) {
       if (continues_zone(zone, ZoneId{order.target}, order.zone_generation)) {
         update_zone_inhibition(zone);
+        if (const ZoneConfig* opposite = find_opposite_zone(zone, zones_)) {
+          update_zone_inhibition(*opposite);
+        }
       }
     }
     return;

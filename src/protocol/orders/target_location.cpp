@@ -92,4 +92,19 @@ bool targets_other_plant(const OperatorOrder& order, const std::vector<ZoneConfi
   return actual->zone_kind != expected.zone_kind || actual->substation != expected.substation || !is_same_branch;
 }
 
+const ZoneConfig* find_opposite_zone(const ZoneConfig& zone, const std::vector<ZoneConfig>& zones) {
+  if (zone.kind != ZoneKind::breaker_failure || zone.terminals.empty()) {
+    return nullptr;
+  }
+  const auto is_reverse_name = [](std::string_view name, std::string_view forward_name) {
+    return name.starts_with(forward_name) && name.substr(forward_name.size()) == kOppositeTerminalSuffix;
+  };
+  const auto opposite = std::ranges::find_if(zones, [&](const ZoneConfig& other) {
+    return other.kind == zone.kind && !other.terminals.empty() &&
+           other.terminals.front().substation == zone.terminals.front().substation &&
+           (is_reverse_name(other.name, zone.name) || is_reverse_name(zone.name, other.name));
+  });
+  return opposite == zones.end() ? nullptr : &*opposite;
+}
+
 }  // namespace wabp
