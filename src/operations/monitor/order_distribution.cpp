@@ -39,6 +39,27 @@ std::set<AreaId> fetch_blocking_areas(const MasterClients& masters, const Operat
   return areas;
 }
 
+/// Returns a zone of the given files that the area of `recipient` has released and no longer runs, or nullptr. Throws
+/// std::runtime_error.
+const ZoneConfig* find_departed_zone(const OrderRecipient& recipient) {
+  std::optional<OrderState> state;
+  for (const ZoneConfig& zone : recipient.master->get_catalog().get_master().zones) {
+    if (recipient.running->catalog.find_zone(zone.id) != nullptr) {
+      continue;
+    }
+    if (!state) {
+      state = recipient.master->fetch_order_state();
+    }
+    const auto is_release = [&](const OperatorOrder& order) {
+      return order.action == OrderAction::release && ZoneId{order.target} == zone.id;
+    };
+    if (std::ranges::any_of(state->settings, is_release)) {
+      return &zone;
+    }
+  }
+  return nullptr;
+}
+
 class OrderDistribution {
  public:
   OrderDistribution(const MasterClients& masters, const MasterClients& former_masters, OperatorOrder order,
@@ -239,6 +260,24 @@ class OrderDistribution {
           report_moving_zone(zone, zone.former_areas->back().area, zone.area);
           return;
         }
+      }
+    }
+    check_departed_zones();
+  }
+
+  /// Files from before a split lack the new area, so only the former area's `release` shows that a zone has left.
+  void check_departed_zones() {
+    for (const OrderRecipient& recipient : report_.storing_masters) {
+      try {
+        if (const ZoneConfig* zone = find_departed_zone(recipient)) {
+          report_.is_moved = true;
+          report_.text += fmt::format("Zone \"{}\" has left area {}, in which the given files have it.\n", zone->name,
+                                      to_underlying(zone->area));
+          return;
+        }
+      } catch (const std::runtime_error& error) {
+        add_failure(fmt::format("{} lacks zones of the given files, which may have left its area ({})",
+                                recipient.master->get_name(), error.what()));
       }
     }
   }

@@ -205,6 +205,15 @@ void RolloutDirectory::remove_state() const {
   sync_parent_directory(get_state_path(directory_));
 }
 
+std::uint32_t RolloutDirectory::fetch_zone_generation(NodeId master, ZoneId zone) {
+  std::shared_ptr<const RunningConfig>& running = running_configs_[master];
+  if (!running) {
+    running = answering_clients_.at(master)->fetch_running_config();
+  }
+  const ZoneConfig* config = running->catalog.find_zone(zone);
+  return config != nullptr ? config->generation.value_or(0) : 0;
+}
+
 OrderState RolloutDirectory::fetch_state(NodeId master) {
   if (const auto known = answering_clients_.find(master); known != answering_clients_.end()) {
     return known->second->fetch_order_state();

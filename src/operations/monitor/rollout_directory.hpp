@@ -42,6 +42,9 @@ class RolloutDirectory final : public OrderPort {
   void write_state(const RolloutState& state) const;
   void remove_state() const;
 
+  /// See RolloutOptions::fetch_zone_generation. `master` must have answered fetch_state().
+  std::uint32_t fetch_zone_generation(NodeId master, ZoneId zone);
+
   OrderState fetch_state(NodeId master) override;
   void post_orders(NodeId master, std::span<const SignedOrder> orders) override;
   std::string get_node_name(NodeId node) const override;
@@ -56,6 +59,7 @@ class RolloutDirectory final : public OrderPort {
   RolloutFiles files_;
   /// The client through which each master last answered. A revision may change its address.
   std::map<NodeId, const MasterClient*> answering_clients_;
+  std::map<NodeId, std::shared_ptr<const RunningConfig>> running_configs_;
 };
 
 }  // namespace wabp

@@ -148,6 +148,47 @@ std::vector<OrderBatch> RolloutProcedure::make_ownership_batches(Side side, Orde
   return batches;
 }
 
+bool RolloutProcedure::has_leaving_plant(AreaId area, NodeId master, ZoneId zone) const {
+  const auto is_continued = [&](std::uint32_t generation) {
+    return std::ranges::any_of(zones_, [&](const MovedZone& moved) {
+      return moved.planned.area != area && continues_zone(moved.planned, zone, generation);
+    });
+  };
+  try {
+    return is_continued(0) && is_continued(options_.fetch_zone_generation(master, zone));
+  } catch (const std::runtime_error& error) {
+    throw UnconfirmedError(fmt::format("{}: {}", port_.get_node_name(master), error.what()));
+  }
+}
+
+bool RolloutProcedure::add_outdated_zone_orders(OrderAction action, std::vector<OrderBatch>& batches) {
+  bool has_outdated_zone = false;
+  for (OrderBatch& batch : batches) {
+    for (const auto& [master, state] : fetch_masters(batch.area)) {
+      for (const ZoneOwnership& zone : state.zones) {
+        const OperatorOrder order = make_ownership_order(action, zone.zone, zone.ownership_id);
+        if (zone.inhibition == Alarm::rollout_awaits_commit || std::ranges::count(batch.orders, order) > 0 ||
+            !has_leaving_plant(batch.area, master, zone.zone)) {
+          continue;
+        }
+        const MasterConfig* planned = find_area(Side::planned, batch.area);
+        const auto is_same_zone = [&](const ZoneConfig& other) {
+          return other.id == zone.zone && other.ownership_id.value_or(0) == zone.ownership_id;
+        };
+        if (action == OrderAction::release && planned != nullptr && std::ranges::any_of(planned->zones, is_same_zone)) {
+          throw UnconfirmedError(fmt::format(
+              "{} runs the files of an earlier revision, in which zone {} has plant that changes area. Deploy the "
+              "files of running/nodes first",
+              port_.get_node_name(master), to_underlying(zone.zone)));
+        }
+        batch.orders.push_back(order);
+        has_outdated_zone = true;
+      }
+    }
+  }
+  return has_outdated_zone;
+}
+
 OrderBatch RolloutProcedure::make_barrier_batch(AreaId area, ZoneId zone) {
   OrderBatch barrier = make_batch(area, {});
   barrier.orders = {make_ownership_order(OrderAction::release, zone, kBarrierOwnershipId)};
@@ -399,6 +440,9 @@ void RolloutProcedure::arm_zones(Side side, RolloutPhase phase) {
     confirm_batches(port_, options_.key, options_.timeout, std::move(batches), [](AreaId, const OrderState&) {});
     save_phase(phase, false);
   }
+  if (side == Side::running) {
+    add_outdated_zone_orders(OrderAction::adopt, adoptions);
+  }
   confirm_arming(side, std::move(adoptions));
 }
 
@@ -426,12 +470,14 @@ void RolloutProcedure::begin_rollout() {
         fmt::format("`wabp rollout {}` was interrupted", state_.phase == RolloutPhase::adopting ? "commit" : "abort"));
   }
   std::vector<OrderBatch> batches = make_ownership_batches(Side::running, OrderAction::release);
-  const bool stops_all_trips = std::ranges::all_of(batches, &OrderBatch::needs_concerned_substations);
+  bool stops_all_trips = std::ranges::all_of(batches, &OrderBatch::needs_concerned_substations);
   for (const auto& [area, zone] : list_source_areas()) {
     if (std::ranges::count(batches, area, &OrderBatch::area) == 0) {
       batches.push_back(make_barrier_batch(area, zone));
     }
   }
+  // An abort could not apply a saved order to an outdated zone.
+  stops_all_trips &= !add_outdated_zone_orders(OrderAction::release, batches);
   state_.began_at = port_.read_time();
   save_phase(RolloutPhase::planned, false);
   merge_initial_shadow_modes();

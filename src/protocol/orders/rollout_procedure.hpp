@@ -16,6 +16,8 @@ struct RolloutOptions {
   std::function<void(const RolloutState&)> save_state = [](const RolloutState&) {};
   /// The state is from a copy of the file in which orders are saved.
   bool is_state_copied = false;
+  /// Returns the ZoneConfig::generation of a zone in the files that a master runs. Throws std::runtime_error.
+  std::function<std::uint32_t(NodeId, ZoneId)> fetch_zone_generation = [](NodeId, ZoneId) { return 0U; };
 };
 
 /// One run of `wabp rollout begin`, `commit` or `abort`. docs/changes.md states the steps, and
@@ -49,6 +51,12 @@ class RolloutProcedure {
   const MasterStates& fetch_masters(AreaId area);
   /// Returns an empty batch for the masters of `area` that run `zones`. Throws if there is none.
   OrderBatch make_batch(AreaId area, const std::vector<const ZoneConfig*>& zones);
+  /// A plan may be revised twice before it is deployed, so that masters have files from before the running ones. Adds
+  /// an order with `action` to `batches` for each predecessor of a moved zone that only such files have, and returns
+  /// whether there was one. Throws if one of those predecessors remains in its area.
+  bool add_outdated_zone_orders(OrderAction action, std::vector<OrderBatch>& batches);
+  /// Returns whether `zone`, as `master` of `area` runs it, has plant that a moved zone takes to another area.
+  bool has_leaving_plant(AreaId area, NodeId master, ZoneId zone) const;
   std::vector<OrderBatch> make_ownership_batches(Side side, OrderAction action);
   /// Returns a batch whose confirmation only makes a master merge the orders of a write quorum.
   OrderBatch make_barrier_batch(AreaId area, ZoneId zone);

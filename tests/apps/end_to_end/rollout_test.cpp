@@ -150,6 +150,24 @@ TEST_F(RolloutTest, AreaOrdersBecomeZoneOrders) {
   EXPECT_THAT(query_run({"status"}).dump(), HasSubstr("from operator: block of area 1"));
 }
 
+TEST_F(RolloutTest, AreaBlockDuringASplitFollowsTheZonesThatItsMastersNoLongerRun) {
+  const std::string addresses = directory.read_file("addresses.csv");
+  directory.write_file("one_area.csv", addresses.substr(0, addresses.find("area1-primary")));
+  revise_plan("run", {"--addresses", get_path("one_area.csv"), "--min-master-distance-km", "10"});
+  restart_nodes();
+  copy_plan();
+  connect_copy();
+  revise_plan("run", {"--addresses", get_path("addresses.csv"), "--areas", "2", "--min-area-size", "3"});
+  run_rollout("begin");
+  restart_nodes();
+  EXPECT_THAT(run_order("copy", {"block", "--area", "0"}, 1), HasSubstr("has left area 0"));
+  EXPECT_THAT(run_order("run", {"block", "--area", "0"}, 0), HasSubstr("Saved for the rollout"));
+  run_rollout("commit");
+  for (const char* zone : {"L1", "L7"}) {
+    expect_zone_inhibition(zone, "operator_block");
+  }
+}
+
 TEST_F(RolloutTest, AbortNeedsTheRunningFilesAndKeepsABlockFromTheNewArea) {
   start_deployment();
   exchange_tie_lines("run");

@@ -54,6 +54,13 @@ class StationOrderTest : public TwoAreaTest {
     restart_nodes();
   }
 
+  /// Without the opposite zone's name, a command signs a single order, as release 0.7.0 did.
+  void hide_opposite_zone_in_copy() const {
+    for (const std::string master : {"area0-primary", "area0-standby"}) {
+      replace_text("copy/nodes/" + master + "/config.toml", "breaker of CB2 (reverse)", "renamed");
+    }
+  }
+
   /// Deploys a revision that separates the double busbar and moves unrelated lines, and leaves its rollout pending.
   void separate_busbars_in_rollout() {
     exchange_tie_lines("run");
@@ -113,16 +120,31 @@ TEST_F(StationOrderTest, OrderOnABreakersFailureCoversBothDirectionsOrNamesTheMi
 TEST_F(StationOrderTest, SingleStoredOrderOnABreakersFailureCoversBothDirections) {
   write_plan("run");
   start_with_copy();
-  // Without the opposite zone's name, the command signs a single order, as release 0.7.0 did.
-  for (const std::string master : {"area0-primary", "area0-standby"}) {
-    replace_text("copy/nodes/" + master + "/config.toml", "breaker of CB2 (reverse)", "renamed");
-  }
+  hide_opposite_zone_in_copy();
+  run_order("copy", {"block", "--zone", "breaker of CB2"}, 0);
+  expect_zone_inhibition("breaker of CB2", "operator_block");
+  expect_zone_inhibition("breaker of CB2 (reverse)", "operator_block");
+  run_order("run", {"unblock", "--zone", "breaker of CB2 (reverse)"}, 0);
+  expect_blocks(IsEmpty());
+  run_order("copy", {"shadow", "on", "--zone", "breaker of CB2"}, 0);
+  expect_zone_inhibition("breaker of CB2 (reverse)", "shadow_mode");
+  run_order("copy", {"shadow", "off", "--zone", "breaker of CB2"}, 0);
+  expect_zone_inhibition("breaker of CB2 (reverse)", "");
+}
+
+TEST_F(StationOrderTest, SingleStoredOrderOnABreakersFailureCoversItsDirectionInAnotherArea) {
+  write_plan("run");
+  restart_nodes();
+  exchange_tie_lines("run");
+  deploy_with_rollout();
+  start_with_copy();
+  hide_opposite_zone_in_copy();
   run_order("copy", {"block", "--zone", "breaker of CB2"}, 0);
   expect_zone_inhibition("breaker of CB2", "operator_block");
   const nlohmann::json zones = query_run({"status"}).at("areas").at(0).at("unprotected_zones");
   const auto is_blocked = [](const nlohmann::json& zone) { return zone["inhibition"] == "operator_block"; };
   EXPECT_THAT(std::ranges::count_if(zones, is_blocked),
-              has_known_bug("a block of a breaker's failure from 0.7.0 covers one direction", 2, 1));
+              has_known_bug("a block of a breaker's failure from 0.7.0 binds one of its two areas", 1, 0));
 }
 
 TEST_F(StationOrderTest, BlockBetweenThePlanAndItsDeploymentFollowsTheBreaker) {
@@ -183,6 +205,38 @@ TEST_F(StationOrderTest, RolloutTakesABlockToABreakerWithANewId) {
   expect_zone_inhibition("L4", "");
   expect_zone_inhibition("L1", "");
   expect_zone_inhibition("breaker of CB2", "operator_block");
+}
+
+TEST_F(StationOrderTest, BeginReleasesTheZonesOfMastersThatMissedAnEarlierRevision) {
+  write_plan("run");
+  start_with_copy();
+  run_order("copy", {"block", "--zone", "breaker of CB1"}, 0);
+  add_fourth_breaker();
+  revise_plan("run");
+  exchange_tie_lines("run");
+  run_order("run", {"rollout", "begin"}, 0);
+  EXPECT_THAT(run_order("copy", {"block", "--zone", "breaker of CB2 (reverse)"}, 1), HasSubstr("NOT confirmed: moved"));
+  restart_nodes();
+  run_order("run", {"rollout", "commit"}, 0);
+  expect_zone_inhibition("breaker of CB1", "operator_block");
+  expect_zone_inhibition("L4", "");
+}
+
+TEST_F(StationOrderTest, BlockOfARemovedLineFollowsItsLaterReplacementIntoAnotherArea) {
+  write_plan("run");
+  start_with_copy();
+  const std::string rows = directory.read_file("grid/lines.csv");
+  const std::size_t start = rows.find("L4,");
+  const std::string row = rows.substr(start, rows.find('\n', start) + 1 - start);
+  edit_grid(row, "");
+  revise_plan("run");
+  run_order("copy", {"block", "--zone", "L4"}, 0);
+  append_rows("lines.csv", boost::replace_all_copy(row, "L4,Dunmere,ALD_N2", "L40,Dunmere,Farrow"));
+  revise_plan("run");
+  deploy_with_rollout();
+  expect_blocks(testing::Contains("1 L40"));
+  run_order("run", {"unblock", "--zone", "L40"}, 0);
+  expect_zone_inhibition("L40", "");
 }
 
 TEST_F(StationOrderTest, BlockOfABreakerWithANewIdOutlastsAnAbort) {

@@ -67,7 +67,9 @@ class TwoAreaTest : public OperatorTest {
     for (const std::string master : {"area0-primary", "area0-standby", "area1-primary", "area1-standby"}) {
       const std::string data_directory = "/nodes/" + master + "/data";
       std::filesystem::remove_all(get_path("copy" + data_directory));
-      std::filesystem::create_symlink(get_path("run" + data_directory), get_path("copy" + data_directory));
+      if (std::filesystem::exists(get_path("copy/nodes/" + master))) {
+        std::filesystem::create_symlink(get_path("run" + data_directory), get_path("copy" + data_directory));
+      }
     }
   }
 

@@ -107,9 +107,10 @@ ExitStatus send_orders(const OrderOptions& options) {
   const bool had_begun_rollout = RolloutDirectory::has_begun_rollout(options.path);
   OperatorOrder order;
   OrderReport report = send_order(options, key, order);
-  // A reversal may be confirmed by an area that has given up its target, while a rollout still has the block.
+  // A reversal may be confirmed by an area that has given up its target, while a rollout still has the block. An
+  // area's order also follows the zones that its masters no longer run.
   if (is_setting(order.action) && !report.is_rejected &&
-      (!report.is_confirmed || report.is_moved || !is_inhibiting(order.action)) &&
+      (!report.is_confirmed || report.is_moved || !is_inhibiting(order.action) || order.scope == OrderScope::area) &&
       (had_begun_rollout || RolloutDirectory::has_begun_rollout(options.path))) {
     const SaveResult result = save_order_in_rollout(options.path, order, key);
     if (result == SaveResult::saved) {

@@ -204,6 +204,7 @@ void arm_other_zones(RolloutDirectory& directory, const std::vector<MovedZone>& 
 void run_rollout_step(const RolloutArguments& arguments) {
   RolloutDirectory directory(arguments.path);
   RolloutOptions options{read_operator_key(arguments.key_file), from_milliseconds(arguments.timeout_ms)};
+  options.fetch_zone_generation = std::bind_front(&RolloutDirectory::fetch_zone_generation, &directory);
   const RolloutState state = directory.read_state();
   if (directory.has_pending_rollout() &&
       (arguments.step == "abort" || directory.get_files().list_moved_zones().empty())) {
