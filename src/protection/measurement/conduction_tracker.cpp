@@ -21,10 +21,11 @@ constexpr std::chrono::milliseconds kLoadDecayTime = kFilterSettlingTime + 2ms;
 
 /// Returns for how long the reading proves that `pole` conducts; 0 if it shows no current.
 std::chrono::milliseconds compute_pole_conduction_time(const CoreMeasurement& core, std::size_t pole,
-                                                       double detector_pu) {
+                                                       double detector_pu, double min_phasor_pu) {
   const double norm = std::norm(core.current[pole]);
-  if (std::norm(core.tick_current[pole]) <=
-      std::max(detector_pu * detector_pu, kMinConductingShare * kMinConductingShare * norm)) {
+  if (norm < min_phasor_pu * min_phasor_pu ||
+      std::norm(core.tick_current[pole]) <=
+          std::max(detector_pu * detector_pu, kMinConductingShare * kMinConductingShare * norm)) {
     return 0ms;
   }
   if (core.distortion_pu[pole] * core.distortion_pu[pole] > kMinPausingDistortion * kMinPausingDistortion * norm) {
@@ -35,14 +36,16 @@ std::chrono::milliseconds compute_pole_conduction_time(const CoreMeasurement& co
 
 }  // namespace
 
-std::chrono::milliseconds compute_conduction_time(const TerminalMeasurement& reading, double detector_pu) {
+std::chrono::milliseconds compute_conduction_time(const TerminalMeasurement& reading, double detector_pu,
+                                                  double min_phasor_pu) {
   const bool has_second_core = reading.second_core && reading.second_core->is_valid;
   const CoreMeasurement& second = has_second_core ? *reading.second_core : reading;
   const CoreMeasurement& first = reading.is_valid ? reading : second;
   std::chrono::milliseconds time{};
   for (std::size_t pole = 0; reading.is_metered && first.is_valid && pole < first.current.size(); ++pole) {
-    const auto [shorter, longer] = std::minmax({compute_pole_conduction_time(first, pole, detector_pu),
-                                                compute_pole_conduction_time(second, pole, detector_pu)});
+    const auto [shorter, longer] =
+        std::minmax({compute_pole_conduction_time(first, pole, detector_pu, min_phasor_pu),
+                     compute_pole_conduction_time(second, pole, detector_pu, min_phasor_pu)});
     time = shorter > 0ms ? std::max(time, longer) : time;
   }
   return time;
@@ -51,14 +54,11 @@ std::chrono::milliseconds compute_conduction_time(const TerminalMeasurement& rea
 Conduction ConductionTracker::add_reading(Tick tick, const TerminalMeasurement& reading, bool feeds_fault,
                                           bool may_be_idle) {
   // The phasor shows a smaller current than the tick current does, whose noise is larger.
-  const double current_pu = get_max_magnitude(reading.current);
-  if (current_pu > pickup_pu_) {
-    interruption_tick_ = std::max(interruption_tick_, tick + compute_conduction_time(reading, 0));
-  }
+  interruption_tick_ = std::max(interruption_tick_, tick + compute_conduction_time(reading, 0, pickup_pu_));
   const bool is_paused = tick >= interruption_tick_;
   if (is_paused && tick > last_pause_tick_ + hold_time_) {
     pause_start_ = tick;
-    has_interrupted_load_ = current_pu > 2 * pickup_pu_;
+    has_interrupted_load_ = get_max_magnitude(reading.current) > 2 * pickup_pu_;
     has_interrupted_fault_ = feeds_fault;
   }
   has_interrupted_fault_ &= reading.is_breaker_closed || tick < pause_start_ + hold_time_;

@@ -5,9 +5,11 @@
 
 namespace wabp {
 
-/// Returns for how long `reading` proves that any pole conducts more than `detector_pu`; 0 if it shows no current.
-/// Every valid core must show the current, so that a failed one cannot falsify a position.
-std::chrono::milliseconds compute_conduction_time(const TerminalMeasurement& reading, double detector_pu);
+/// Returns for how long `reading` proves that any pole conducts more than `detector_pu`, with a phasor of
+/// `min_phasor_pu`; 0 if it shows no current. Every valid core must show the current, so that a failed one cannot
+/// falsify a position.
+std::chrono::milliseconds compute_conduction_time(const TerminalMeasurement& reading, double detector_pu,
+                                                  double min_phasor_pu = 0);
 
 /// Follows the pauses of one terminal's current. Checkpoints are too sparse and too filtered to show a short one.
 class ConductionTracker {

@@ -48,28 +48,17 @@ bool has_through_current(ZoneRecords records, const TerminalRecord& record, std:
   });
 }
 
-/// A through current without a pause proves that the breaker is closed, whatever its position reads. So does a current
-/// that returns to the zone's own fault, as in a restrike.
+/// A through current without a pause proves that the breaker is closed, whatever its position reads.
 bool is_proven_closed(const ZoneSettings& settings, ZoneRecords records, const TerminalRecord& record) {
-  if (has_new_current(record)) {
-    return false;
-  }
-  const bool may_be_restrike = record.get_conduction() == Conduction::resumed_after_fault;
-  bool has_pause = false;
   bool has_load = false;
   for (std::size_t index = 0; index < record.checkpoints.size(); ++index) {
     const Checkpoint& checkpoint = record.checkpoints[index];
     if (checkpoint.is_usable() && compute_largest_current(checkpoint) < get_idle_current_limit(settings)) {
-      has_pause = true;
-    } else if (is_checkpoint_usable(records, index)) {
-      if (may_be_restrike && has_pause &&
-          make_checkpoint_differential(settings, records, index).exceeds_threshold(100)) {
-        return true;
-      }
-      has_load |= has_through_current(records, record, index);
+      return false;
     }
+    has_load |= is_checkpoint_usable(records, index) && has_through_current(records, record, index);
   }
-  return !has_pause && (has_load || may_be_restrike);
+  return has_load && !has_new_current(record);
 }
 
 /// Returns whether another end that is closed and feeds nothing is less disturbed than `record`, and so is not
@@ -106,6 +95,13 @@ bool has_independent_sibling(ZoneRecords records, const TerminalRecord& record) 
 bool may_breaker_be_open(const ZoneSettings& settings, ZoneRecords records, const TerminalRecord& record) {
   if (record.direction == Direction::open || record.has_flag(TerminalFlag::tripped)) {
     return false;
+  }
+  // A current that returns to the fault that the breaker has interrupted is a restrike, unless the voltages refute
+  // that.
+  // Without a trip delay, the zone's own fault has already tripped it.
+  if (record.get_conduction() == Conduction::resumed_after_fault && get_trip_delay(settings) > 0ms) {
+    return has_separate_live_end(records, record) ||
+           (reads_closed(&record) && has_independent_sibling(records, record));
   }
   return (reads_closed(&record) ? has_independent_sibling(records, record) ||
                                       (has_new_current(record) && has_separate_live_end(records, record))
