@@ -25,10 +25,15 @@
 | 500 pulses before, during and at the onset of external faults: healthy trips | | 0 |
 | 1,350 transient cases (seed 98001): tripped; withheld; healthy trips; median to the signal | 993; 2; 0; 13.7 ms | The same |
 
+**Small transformers.** A three-phase fault of a unit of a few MVA takes under 2.3 pu, and leaves the strong side's voltage normal. That fits the switching of an unlisted load of 200 MVA, so the error bound was 1.1 times the fault's own current.
+Such plant in a transformer's zone is now limited to 0.25 pu over its impedance, about twice its rating. Units of over about 100 MVA are unchanged.
+
 **Still open.**
 
-- On a weak grid at 94% of the CTs' rating, the interlock withholds 1 of 17 two-phase faults of the bus, and 3 of 17 of its line from waveforms; 1 of the line's at 70%. The fault's current is under three times the load there.
-  The line's bound for saturation counts the load's change as a through current (read, not confirmed). `BoltedFault.BetweenTwoPhasesTripsAtFullLoadOfAWeakGrid` is expected to fail.
-- The two transformer misses above are one fault of a 4 MVA unit: 0.57 pu against a threshold of 0.59, most of it the error bound. `BoltedFault.OfATransformerOfAFewMvaTrips` is expected to fail.
+- On a weak grid at 94% of the CTs' rating, the interlock withholds 1 of 17 two-phase faults of the bus, and 3 of 17 of its line from waveforms. `BoltedFault.BetweenTwoPhasesTripsAtFullLoadOfAWeakGrid` is expected to fail.
+  The first guess, `bound_measured_saturation`, is only half of the cause. The load's current changes by 4.4 pu, which counts as a through current, and the differential peaks at 6.6 pu after a short first loop.
+  Both ends feed that peak, which overrules the bound, but `may_be_deeply_saturated` then demands five times the through current. A CT that an external fault has saturated gives the same samples, because it too loses its load.
+  Exempting a CT within its rating does not help, since the load's change exceeds the rated peak. The doubt ends after 25 ms, which is past the command's deadline.
+- From waveforms, a fault of a 2 or 4 MVA transformer whose terminals carry under about 0.5 pu can stay under the bound for inrush, which its DC offset raises. `BoltedFault.OfATransformerOfTwoMvaTripsFromWaveforms` is expected to fail.
 
-**Tests.** `BoltedFault.{OfALoadedStepUpTransformerTrips, OfALoadedBusTrips}`.
+**Tests.** `BoltedFault.{OfALoadedStepUpTransformerTrips, OfALoadedBusTrips, OfATransformerOfAFewMvaTrips}`.

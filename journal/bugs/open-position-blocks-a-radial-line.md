@@ -1,6 +1,6 @@
 # An open position blocks the trip of a line with one infeed
 
-**The restrike is [fixed](../end-faults-without-a-position.md); the wrong position is open.** It came with the [refusal of end faults](../unknown-positions.md): 0.7.0 trips both variants on time.
+**Open.** The rule [no longer vetoes the restrike](../end-faults-without-a-position.md), but the master still refuses its second window. It came with the [refusal of end faults](../unknown-positions.md): 0.7.0 trips both variants on time.
 
 - **Found by:** an independent tester (a model), on real processes.
 - **Steps, restrike:** Line BC feeds 80 MW of load (or 12 MW), and has a bolted `ag` fault at 100 ms. The trip delay is 100 ms. Main protection opens the feeding breaker at 140 ms, its position reads open from 145 ms,

@@ -76,6 +76,21 @@ TEST_F(FaultRuleTest, TripsGroundFaultAtTheDocumentedPickupUnderHeavyLoad) {
   EXPECT_THAT(model.collect_trips(kLineZone, 60ms), SizeIs(Ge(30)));
 }
 
+TEST_F(FaultRuleTest, RestrikeOntoARadialLinesFaultIsNoEndFault) {
+  ZoneSettings settings = kDefaultLineSettings;
+  settings.trip_delay = 100ms;
+  model = LineModel(settings, {.far_source_voltage = 0, .far_source_impedance = 1.25, .has_second_cores = true});
+  model.advance_time(300ms);
+  model.state.line_fault_pu = kBoltedGroundFault;
+  model.advance_time(45ms);
+  model.state.fixed_positions = {false, true};
+  model.state.is_closed = false;
+  model.advance_time(55ms);
+  model.state.is_closed = true;
+  model.state.line_fault_pu = kBoltedThreePhaseFault;
+  EXPECT_THAT(model.collect_trips(kLineZone, 130ms), testing::Not(testing::IsEmpty()));
+}
+
 TEST_F(FaultRuleTest, TripsLineWithoutInfeedAtOneEnd) {
   model = LineModel(kDefaultLineSettings, {.far_source_voltage = 0, .far_source_impedance = 1e3});
   const Window expected = make_next_window(kLineZone);

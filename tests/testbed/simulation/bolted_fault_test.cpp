@@ -31,6 +31,17 @@ class BoltedFault : public testing::Test {
                                                         rating_mva, output_mw));
   }
 
+  void write_small_transformer() const {
+    directory_.write_file("substations.csv", "name,x_km,y_km,frequency_hz\nA,0,0,50\nB,60,0,50\n");
+    directory_.write_file(
+        "buses.csv", "name,substation,kv,load_mw,load_mvar\nA138,A,138,0,0\nB138,B,138,268,54\nB22,B,22,1.9,0.4\n");
+    directory_.write_file("lines.csv", "name,from,to,r_pu,x_pu,b_pu\nAB,A138,B138,0.01,0.08,0.016\n");
+    directory_.write_file("transformers.csv",
+                          "name,from,to,rating_mva,impedance_percent,vector_group\nT,B138,B22,2,7,YNd1\n");
+    directory_.write_file("generators.csv",
+                          "bus,rating_mva,output_mw,subtransient_x_pu\nA138,600,270,0.2\nB22,2,0,0.2\n");
+  }
+
   /// Simulates 17 faults, 21.6 degrees apart, and returns the reason of each that did not trip on time.
   std::vector<std::string> list_misses(std::string_view element, std::string_view type, bool has_waveforms) const {
     const Scenario scenario = parse_scenario(
@@ -87,6 +98,13 @@ TEST_F(BoltedFault, OfATransformerOfAFewMvaTrips) {
   for (const bool has_waveforms : {false, true}) {
     EXPECT_THAT(list_misses("T", "abc", has_waveforms), IsEmpty()) << has_waveforms;
   }
+}
+
+TEST_F(BoltedFault, OfATransformerOfTwoMvaTripsFromWaveforms) {
+  write_small_transformer();
+  EXPECT_THAT(list_misses("T", "abc", true),
+              has_known_bug("a fault of about 0.4 pu stays under a small transformer's bound for inrush", IsEmpty(),
+                            Each(testing::AnyOf("contradictory_evidence", "window_closed"))));
 }
 
 }  // namespace
