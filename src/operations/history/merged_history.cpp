@@ -333,6 +333,19 @@ std::map<ZoneId, Tick> MergedHistory::find_moved_zones() const {
   return moved_zones;
 }
 
+bool MergedHistory::has_unread_former_area(const ZoneConfig& zone) const {
+  return zone.former_areas &&
+         std::ranges::any_of(*zone.former_areas, [this](const FormerArea& former) { return !areas_.contains(former.area); });
+}
+
+std::vector<const AreaCatalog*> MergedHistory::list_later_catalogs(const Area& area, Tick tick) const {
+  std::vector<const AreaCatalog*> catalogs{area.catalog};
+  for (const auto& [ticks, catalog] : list_periods(area, {tick, PageQuery{}.last})) {
+    catalogs.push_back(catalog);
+  }
+  return catalogs;
+}
+
 std::vector<AreaGap> MergedHistory::find_unrecorded_zones(const Area& area,
                                                           const std::map<ZoneId, Tick>& moved_zones) const {
   const TickInterval range = find_range(area);
@@ -350,15 +363,19 @@ std::vector<AreaGap> MergedHistory::find_unrecorded_zones(const Area& area,
     for (const auto& [id, other_area] : areas_) {
       used_catalogs.push_back(list_periods(other_area, period).back().second);
     }
-    std::set<NodeId> substations = list_zone_substations(*area.catalog, [&](const ZoneConfig& zone) {
-      const auto moved = moved_zones.find(zone.id);
-      return (requires_zone_records_ || (moved != moved_zones.end() && moved->second <= period.from)) &&
-             is_zone_selected_(zone) && std::ranges::none_of(used_catalogs, [&](const AreaCatalog* catalog) {
-               return catalog->find_zone(zone.id) != nullptr;
-             });
-    });
-    if (!period.is_empty() && !substations.empty()) {
-      gaps.push_back({area.catalog, {period, std::move(substations)}});
+    std::set<ZoneId> listed_zones;
+    for (const AreaCatalog* catalog : list_later_catalogs(area, period.until)) {
+      std::set<NodeId> substations = list_zone_substations(*catalog, [&](const ZoneConfig& zone) {
+        const auto moved = moved_zones.find(zone.id);
+        const bool has_moved = moved != moved_zones.end() && moved->second <= period.from;
+        const auto has_zone = [&](const AreaCatalog* used) { return used->find_zone(zone.id) != nullptr; };
+        return ((catalog == area.catalog && (requires_zone_records_ || has_moved)) || has_unread_former_area(zone)) &&
+               is_zone_selected_(zone) && std::ranges::none_of(used_catalogs, has_zone) &&
+               listed_zones.insert(zone.id).second;
+      });
+      if (!period.is_empty() && !substations.empty()) {
+        gaps.push_back({catalog, {period, std::move(substations)}});
+      }
     }
   }
   return gaps;
@@ -403,9 +420,7 @@ std::vector<AreaGap> MergedHistory::find_gaps() const {
     if (!selects_orders_) {
       std::ranges::move(find_gaps_before_catalog_changes(area), std::back_inserter(gaps));
     }
-    if (requires_zone_records_ || !moved_zones.empty()) {
-      std::ranges::move(find_unrecorded_zones(area, moved_zones), std::back_inserter(gaps));
-    }
+    std::ranges::move(find_unrecorded_zones(area, moved_zones), std::back_inserter(gaps));
   }
   std::ranges::stable_sort(gaps, std::greater(), [](const AreaGap& item) { return item.gap.ticks.from; });
   return gaps;

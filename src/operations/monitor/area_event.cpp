@@ -54,6 +54,10 @@ AreaEvent read_area_event(const std::vector<HistorySource>& sources, const Fault
       .range = range,
       .history = MergedHistory(
           sources, PageQuery{.first = range.from, .last = range.until - 1ms, .includes_local_entries = true})};
+  // The zones that the area gained later are not part of the event.
+  event.history.select_zones([catalog = fault.catalog](const ZoneConfig& zone) {
+    return !zone.former_areas || catalog->find_zone(zone.id) != nullptr;
+  });
   while (std::optional<FaultHistory> row = event.history.read_fault()) {
     // `fault` also has the entries of another area that ran its zone.
     if (row->window == fault.window) {

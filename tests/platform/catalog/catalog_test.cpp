@@ -205,6 +205,42 @@ TEST_F(CatalogTest, ASubstationHasGapsOnlyWhileItHadZones) {
   EXPECT_THAT(MergedHistory(sources, {.first = start + 1s, .last = start + 2s}).find_gaps(), testing::SizeIs(1));
 }
 
+TEST_F(CatalogTest, TheTimeBeforeAZoneCameFromAnUnreadAreaIsAGap) {
+  const Tick start = to_tick(kCatalogTestStart);
+  const std::vector<ZoneConfig> all_zones = config.master.zones;
+  config.master.zones.erase(config.master.zones.begin());
+  const std::vector<ZoneConfig> own_zones = config.master.zones;
+  run_master(0s);
+  config.master.zones = all_zones;
+  config.master.zones.front().former_areas = {{FormerArea{AreaId{7}, 1}}};
+  run_master(10s, {make_coverage(0s, 30s)});
+  const auto find_gaps = [&](const PageQuery& query, std::optional<ZoneId> selected_zone = std::nullopt) {
+    const AreaCatalog catalog(config);
+    MergedHistory history(make_sources(catalog), query);
+    history.select_zones([&](const ZoneConfig& zone) { return zone.id == selected_zone.value_or(zone.id); });
+    std::vector<TickInterval> gaps;
+    std::ranges::transform(history.find_gaps(), std::back_inserter(gaps),
+                           [](const AreaGap& item) { return item.gap.ticks; });
+    return gaps;
+  };
+  const std::vector<TickInterval> expected_gaps{{start, start + 10s}};
+  EXPECT_EQ(find_gaps({}), expected_gaps);
+  EXPECT_EQ(find_gaps({}, first_zone.id), expected_gaps);
+  EXPECT_THAT(find_gaps({}, own_zones.front().id), testing::IsEmpty());
+  EXPECT_THAT(find_gaps({.first = start + 10s}), testing::IsEmpty());
+  {
+    const AreaCatalog catalog(config);
+    MergedHistory audit(make_sources(catalog), PageQuery{});
+    audit.select_orders();
+    ASSERT_THAT(audit.find_gaps(), testing::SizeIs(1));
+    EXPECT_EQ(audit.find_gaps()[0].gap.ticks, expected_gaps[0]);
+  }
+
+  config.master.zones = own_zones;
+  run_master(20s);
+  EXPECT_EQ(find_gaps({}, first_zone.id), expected_gaps) << "after the zone's removal";
+}
+
 TEST_F(CatalogTest, AFaultIsFoundInTheLogOfTheZonesFormerArea) {
   const DecisionEntry decision = make_decision(1s);
   run_master(0s, {decision});
