@@ -254,6 +254,7 @@ std::size_t Master::evaluate_frame(std::size_t link_index, const Frame& frame, T
     if (is_plausible_tick(tick, received_at) && (!records.empty() || common_ticks == kAllTicks)) {
       frame_count_ += links_.on_records(link_index, tick, records, received_at) ? 1 : 0;
       trace_recorder_.add_records(source, tick, records);
+      idle_records_.add_records(source, tick, records);
     }
   };
   if (!frame_decoder_.decode_frame(frame, on_records, as_span(selections))) {
@@ -284,6 +285,7 @@ void Master::discard_records() {
   frame_scheduler_.flush_all_links();
   engine_.discard_records();
   blocks_.discard_blocks();
+  idle_records_.discard_records();
 }
 
 bool Master::on_acknowledgement(const Envelope& envelope, const Acknowledgement& acknowledgement) {
@@ -316,12 +318,11 @@ void Master::on_decision(const ZoneConfig& zone, const Window& window, const Evi
 }
 
 void Master::on_refusal(const Refusal& refusal) {
-  refusal_count_ += refusal.reason == RefusalReason::cleared_by_main ? 0 : 1;
   const auto zone = std::ranges::find(config_.zones, refusal.window.zone, &ZoneConfig::id);
   trace_recorder_.request_trace(
       *zone, refusal.window, get_window_close_time(refusal.window, zone->settings, config_.area.timing) - kTraceMargin);
   links_.on_sole_report(*zone, refusal.window);
-  refusals_.submit_refusal(refusal);
+  refusals_.submit_refusal(*zone, refusal);
 }
 
 void Master::on_timer(const ClockReading& clock, Timestamp drained_until) {
@@ -350,6 +351,7 @@ void Master::process_refusals(Timestamp drained_until) {
   dead_stations_.on_timer(drained_until);
   refusals_.log_due_refusals();
   if (refusals_.is_notice_due()) {
+    refusals_.drop_disproven_refusals(idle_records_);
     refusals_.send_notice(engine_, clock_monitor_.is_good());
     reported_until_ = std::min(to_tick(drained_until), refusals_.get_earliest_unlogged_start(engine_));
     update_durable_time();
@@ -433,7 +435,7 @@ void Master::fill_status(MasterStatus& status) const {
   status.key_ring_digest = authenticator_.get_key_ring_digest();
   status.work = work_;
   status.frame_count = frame_count_;
-  status.refusal_count = refusal_count_;
+  status.refusal_count = refusals_.get_refusal_count();
   links_.fill_status(status.substations, now_);
   dry_runs_.fill_status(status);
   status.zones.resize(config_.zones.size());

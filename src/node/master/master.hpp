@@ -94,6 +94,7 @@ class Master final : public Node, private DecisionListener, private FrameEvaluat
   BlockStore blocks_{config_.zones};
   DecisionEngine engine_;
   TraceRecorder trace_recorder_;
+  IdleRecordHistory idle_records_{config_.zones};
   CommandDispatcher dispatcher_;
   OrderDispatcher order_dispatcher_;
   DryRunSender dry_runs_{config_, endpoint_, authority_, links_, engine_, blocks_, orders_, detours_, clock_monitor_};
@@ -112,7 +113,6 @@ class Master final : public Node, private DecisionListener, private FrameEvaluat
   Tick durable_until_;
   WorkCounters work_;
   std::uint64_t frame_count_ = 0;
-  std::uint64_t refusal_count_ = 0;
 };
 
 }  // namespace wabp

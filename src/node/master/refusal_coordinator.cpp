@@ -1,5 +1,6 @@
 #include "node/master/refusal_coordinator.hpp"
 
+#include "protection/rule/fault_rule.hpp"
 #include "protocol/replication/log_alarms.hpp"
 
 namespace wabp {
@@ -9,6 +10,10 @@ constexpr Duration kNoticeInterval = 5ms;
 /// Records that are in flight cause younger candidates all the time.
 constexpr Duration kMinAnnouncedAge = 30ms;
 constexpr Duration kMaxUndetectedClockError = 5ms;
+/// Includes the last idle tick before a window.
+constexpr auto kHealthProofLeadTime = 17ms;
+/// A refusal also reports a fault that begins at the end of its window. That shows at an idle tick within this time.
+constexpr auto kHealthProofLagTime = 34ms;
 
 /// Returns how long the sender of a notice keeps to it.
 Duration get_notice_retention(const MasterConfig& config) {
@@ -53,6 +58,10 @@ void RefusalCoordinator::on_clock_fault() {
   peer_notice_ = logged_refusals_;
   peer_notice_expiry_ = {};
   is_holder_ = false;
+  // The ticks of their windows may repeat.
+  for (DeferredRefusal& deferred : deferred_refusals_) {
+    deferred.zone = nullptr;
+  }
 }
 
 void RefusalCoordinator::on_notice(const Envelope& envelope, const RefusalNotice& notice) {
@@ -132,6 +141,9 @@ void RefusalCoordinator::send_notice(const DecisionEngine& engine, bool is_clock
     }
   });
   for (const DeferredRefusal& deferred : deferred_refusals_) {
+    if (deferred.final_at) {
+      continue;
+    }
     notice.suspected_zones |= RefusalNotice::get_zone_bit(deferred.refusal.window.zone);
     if (deferred.due_at <= expires_at) {
       notice.add_window(deferred.refusal.window);
@@ -161,23 +173,49 @@ bool RefusalCoordinator::may_refuse(const Window& window) const {
          (clock_.time > leader_term_start_ + config_.area.timing.command_deadline && is_announced(window));
 }
 
-void RefusalCoordinator::submit_refusal(const Refusal& refusal) {
+void RefusalCoordinator::submit_refusal(const ZoneConfig& zone, const Refusal& refusal) {
+  const TimingSettings& timing = config_.area.timing;
+  // The window started at least a window length and its zone's trip delay ago.
+  DeferredRefusal deferred{refusal, clock_.monotonic + get_deferral_time(timing) - timing.window_length};
+  if (refusal.reason == RefusalReason::missing_frames && refusal.window.stage == 1) {
+    deferred.zone = &zone;
+    deferred.unproven_ticks = {
+        refusal.window.start - kHealthProofLeadTime,
+        to_tick(get_window_close_time(refusal.window, zone.settings, timing)) + kHealthProofLagTime};
+  }
   if (!defers_refusal(refusal) || !forbids_later_trip(refusal.reason)) {
-    log_refusal(refusal);
+    announce_final_refusal(refusal);
+    deferred.final_at = clock_.time;
+  }
+  if (deferred.final_at && deferred.zone == nullptr) {
+    log_refusal(deferred);
     return;
   }
   if (deferred_refusals_.full()) {
-    log_refusal(deferred_refusals_.front().refusal);
+    log_refusal(deferred_refusals_.front());
   }
-  // The window started at least a window length and its zone's trip delay ago.
-  deferred_refusals_.push_back(
-      {refusal, clock_.monotonic + get_deferral_time(config_.area.timing) - config_.area.timing.window_length});
+  deferred_refusals_.push_back(deferred);
+}
+
+void RefusalCoordinator::drop_disproven_refusals(const IdleRecordHistory& history) {
+  auto kept_end = deferred_refusals_.begin();
+  for (DeferredRefusal& deferred : deferred_refusals_) {
+    const ZoneHealth health = deferred.zone != nullptr ? history.evaluate_ticks(*deferred.zone, deferred.unproven_ticks)
+                                                       : ZoneHealth::unproven;
+    deferred.zone = health == ZoneHealth::unproven ? nullptr : deferred.zone;
+    if (health == ZoneHealth::unproven && deferred.final_at) {
+      log_refusal(deferred);
+    } else if (health != ZoneHealth::healthy) {
+      *kept_end++ = deferred;
+    }
+  }
+  deferred_refusals_.erase(kept_end, deferred_refusals_.end());
 }
 
 void RefusalCoordinator::log_due_refusals() {
   while (!deferred_refusals_.empty() && deferred_refusals_.front().due_at <= clock_.monotonic &&
-         is_announced(deferred_refusals_.front().refusal.window)) {
-    log_refusal(deferred_refusals_.front().refusal);
+         (deferred_refusals_.front().final_at || is_announced(deferred_refusals_.front().refusal.window))) {
+    log_refusal(deferred_refusals_.front());
     deferred_refusals_.pop_front();
   }
 }
@@ -190,14 +228,22 @@ Tick RefusalCoordinator::get_earliest_unlogged_start(const DecisionEngine& engin
   return start;
 }
 
-void RefusalCoordinator::log_refusal(const Refusal& refusal) {
+void RefusalCoordinator::announce_final_refusal(const Refusal& refusal) {
   // A window from before a backward clock step would otherwise bound the peer's trips until the clock reaches it.
   Window window = refusal.window;
   window.start = std::min(window.start, to_tick(clock_.time));
   if (forbids_later_trip(refusal.reason)) {
     logged_refusals_.add_window(window);
   }
-  log_.append_entry(RefusalEntry{.reporter = config_.id, .refusal = refusal, .time = clock_.time});
+}
+
+void RefusalCoordinator::log_refusal(const DeferredRefusal& deferred) {
+  if (!deferred.final_at) {
+    announce_final_refusal(deferred.refusal);
+  }
+  refusal_count_ += deferred.refusal.reason == RefusalReason::cleared_by_main ? 0 : 1;
+  log_.append_entry(RefusalEntry{
+      .reporter = config_.id, .refusal = deferred.refusal, .time = deferred.final_at.value_or(clock_.time)});
 }
 
 }  // namespace wabp

@@ -2,6 +2,7 @@
 
 #include <boost/circular_buffer.hpp>
 
+#include "node/master/idle_record_history.hpp"
 #include "node/master/substation_links.hpp"
 #include "protection/decision/decision_engine.hpp"
 
@@ -31,9 +32,14 @@ class RefusalCoordinator final : public ConflictBounds {
   bool is_notice_due() const { return clock_.monotonic >= next_notice_at_; }
   void send_notice(const DecisionEngine& engine, bool is_clock_good);
 
-  /// Logs `refusal` at once, unless it forbids a trip and defers_refusal() holds.
-  void submit_refusal(const Refusal& refusal);
+  /// Makes `refusal` of `zone` final at once, unless it forbids a trip and defers_refusal() holds. The entry of a refusal
+  /// for lack of frames waits for them even if it is final.
+  void submit_refusal(const ZoneConfig& zone, const Refusal& refusal);
+  /// Drops each unlogged refusal whose zone `history` has since proven healthy.
+  void drop_disproven_refusals(const IdleRecordHistory& history);
   void log_due_refusals();
+  /// Counts the logged refusals, except RefusalReason::cleared_by_main.
+  std::uint64_t get_refusal_count() const { return refusal_count_; }
   /// Returns the earliest start of the candidates and deferred refusals; Tick::max() if there is none.
   Tick get_earliest_unlogged_start(const DecisionEngine& engine) const;
 
@@ -47,12 +53,19 @@ class RefusalCoordinator final : public ConflictBounds {
   struct DeferredRefusal {
     Refusal refusal;
     Duration due_at{};
+    /// Present if only the log entry is deferred.
+    std::optional<Timestamp> final_at;
+    /// Not nullptr as long as late records can disprove the refusal.
+    const ZoneConfig* zone = nullptr;
+    /// At which `zone` has yet to be proven healthy.
+    TickInterval unproven_ticks;
   };
 
   /// Returns whether every unexpired notice of this master allows a refusal of `window`.
   bool is_announced(const Window& window) const;
   Timestamp get_peer_bound(const ZoneConfig& zone, Timestamp deadline) const;
-  void log_refusal(const Refusal& refusal);
+  void announce_final_refusal(const Refusal& refusal);
+  void log_refusal(const DeferredRefusal& deferred);
 
   const MasterConfig& config_;
   const SubstationLinks& links_;
@@ -74,6 +87,7 @@ class RefusalCoordinator final : public ConflictBounds {
   boost::circular_buffer<SentNotice> sent_notices_;
   boost::circular_buffer<DeferredRefusal> deferred_refusals_;
   Duration next_notice_at_{};
+  std::uint64_t refusal_count_ = 0;
 
   RefusalNotice peer_notice_;
   Timestamp peer_notice_expiry_;

@@ -69,9 +69,9 @@ TEST_F(DecisionBound, UnexplainedDifferentialIsLoggedAtOnceAndBoundsNoDecisionOf
   } listener;
   const DecisionEngine engine(config, kProcessStart, listener, coordinator);
   const Tick start = kLeaderTermStart - 1s;
-  coordinator.submit_refusal({{kDecidedZone, 1, start}, RefusalReason::contradictory_evidence});
+  coordinator.submit_refusal({}, {{kDecidedZone, 1, start}, RefusalReason::contradictory_evidence});
   coordinator.set_held_epoch(std::nullopt);
-  coordinator.submit_refusal({{kUndecidedZone, 1, start}, RefusalReason::unexplained_differential});
+  coordinator.submit_refusal({}, {{kUndecidedZone, 1, start}, RefusalReason::unexplained_differential});
   EXPECT_EQ(log.entries.size(), 2);
   coordinator.send_notice(engine, true);
   EXPECT_EQ(sent_notice.get_latest_start(kDecidedZone), start);

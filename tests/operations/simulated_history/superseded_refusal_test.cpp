@@ -68,6 +68,35 @@ TEST_P(MasterWithoutFrames, IdOfASupersededRefusalResolves) {
   EXPECT_TRUE(search_fault([&](auto /*zone*/) { return history.get_sources(); }, window).fault.has_value());
 }
 
+/// The parameters are the trip delay in ms, and whether the standby is down.
+class LateFrames : public testing::TestWithParam<std::tuple<int, bool>> {
+ protected:
+  /// The datagrams of the substation at `terminal:f` are 180 ms late from 900 until 2400 ms.
+  static SimulatedHistory simulate_late_substation(const std::string& fault_keys) {
+    const auto [trip_delay_ms, is_standby_down] = GetParam();
+    return SimulatedHistory(fmt::format(
+        "seed = 5103\nduration_ms = 4000\ngrid.substations = 8\nnetwork.delay_ms = [2, 5]\n"
+        "protection.trip_delay_ms = {}\nevent = [{}{{at_ms = 1500, action = 'fault', name = 'f', {}}}, "
+        "{{at_ms = 900, action = 'impair', target = 'terminal:f', extra_delay_ms = 180, one_way = true, "
+        "duration_ms = 1500}}]\n",
+        trip_delay_ms, is_standby_down ? "{at_ms = 300, action = 'kill', target = 'area0-standby'}, " : "",
+        fault_keys));
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(StalledSubstation, LateFrames, testing::Combine(testing::Values(0, 200), testing::Bool()));
+
+TEST_P(LateFrames, LeaveOnlyTheRowOfTheFaultedZone) {
+  for (const char* fault_keys : {"type = 'abc', local_clear_ms = 60",
+                                 "type = 'ag', local_clear_ms = 20, single_pole = true, reclose_after_ms = 50"}) {
+    const SimulatedHistory history = simulate_late_substation(fault_keys);
+    EXPECT_THAT(history.get_report().violations, IsEmpty()) << fault_keys;
+    EXPECT_EQ(history.get_report().healthy_master_refusal_count, 0) << fault_keys;
+    EXPECT_EQ(history.get_report().healthy_refusal_count, 0) << fault_keys;
+    EXPECT_THAT(history.list_fault_rows(), testing::Not(IsEmpty())) << fault_keys;
+  }
+}
+
 TEST(SupersededRefusal, StandsIfEachMasterLackedAnotherEnd) {
   const std::string fault = "{at_ms = 1000, action = 'fault', type = 'abc', local_clear_ms = 60}";
   const SimulatedHistory undisturbed(format_scenario(fault));

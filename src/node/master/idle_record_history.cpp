@@ -1,0 +1,65 @@
+#include "node/master/idle_record_history.hpp"
+
+#include "common/core/idle_ticks.hpp"
+#include "protection/rule/fault_rule.hpp"
+#include "protection/rule/unexplained_differential.hpp"
+
+namespace wabp {
+namespace {
+
+/// Returns whether neither the fault rule nor the reporter of last resort has anything to report for `records`.
+bool is_proven_healthy(const ZoneConfig& zone, Tick tick, ZoneRecords records) {
+  const RecordSummary summary(records);
+  return summary.has_usable_evidence() &&
+         evaluate_zone(zone.id, zone.kind, zone.settings, tick, summary).is_healthy &&
+         !has_unexplained_differential(zone, tick, records, kDropoutPercent / 100.0);
+}
+
+}  // namespace
+
+IdleRecordHistory::IdleRecordHistory(const std::vector<ZoneConfig>& zones)
+    : terminals_(zones), slots_(terminals_.size() * kSlotsPerTerminal) {}
+
+std::size_t IdleRecordHistory::get_slot_index(std::uint32_t terminal_index, Tick tick) {
+  const std::int64_t frame_number = tick.time_since_epoch().count() * kIdleFramesPerSecond / kTicksPerSecond;
+  return terminal_index * kSlotsPerTerminal + static_cast<std::size_t>(frame_number) % kSlotsPerTerminal;
+}
+
+void IdleRecordHistory::add_records(NodeId source, Tick tick, std::span<const TaggedRecord> records) {
+  if (get_next_idle_tick(tick - 1ms) != tick) {
+    return;
+  }
+  for (const TaggedRecord& tagged : records) {
+    if (const std::optional<std::uint32_t> index = terminals_.find_index(tagged.record.terminal, source)) {
+      Slot& slot = slots_[get_slot_index(*index, tick)];
+      slot.tick = tick;
+      slot.record = tagged.record;
+    }
+  }
+}
+
+void IdleRecordHistory::discard_records() {
+  for (Slot& slot : slots_) {
+    slot.tick = Tick::min();
+  }
+}
+
+ZoneHealth IdleRecordHistory::evaluate_ticks(const ZoneConfig& zone, TickInterval& ticks) const {
+  for (Tick tick = get_next_idle_tick(ticks.from - 1ms); tick < ticks.until; tick = get_next_idle_tick(tick)) {
+    StaticVector<const TerminalRecord*, kMaxZoneTerminals> records;
+    for (const ZoneTerminal& member : zone.terminals) {
+      const Slot& slot = slots_[get_slot_index(*terminals_.find_index(member.terminal), tick)];
+      if (slot.tick != tick) {
+        return ZoneHealth::awaiting_records;
+      }
+      records.push_back(&slot.record);
+    }
+    if (!is_proven_healthy(zone, tick, as_span(records))) {
+      return ZoneHealth::unproven;
+    }
+    ticks.from = tick + 1ms;
+  }
+  return ZoneHealth::healthy;
+}
+
+}  // namespace wabp

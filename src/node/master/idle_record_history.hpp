@@ -1,0 +1,41 @@
+#pragma once
+
+#include <span>
+
+#include "common/core/refusal.hpp"
+#include "common/core/terminal_record.hpp"
+#include "protection/decision/terminal_table.hpp"
+
+namespace wabp {
+
+enum class ZoneHealth : std::uint8_t { awaiting_records, healthy, unproven };
+
+/// Keeps each terminal's records of the last second's idle ticks, which every substation sends. Unlike the RecordStore,
+/// it can therefore pair the records of a substation that has stalled with those of a zone's other ends.
+class IdleRecordHistory {
+ public:
+  explicit IdleRecordHistory(const std::vector<ZoneConfig>& zones);
+
+  /// Ignores the records of any other tick.
+  void add_records(NodeId source, Tick tick, std::span<const TaggedRecord> records);
+  void discard_records();
+
+  /// Evaluates `zone` at the idle ticks of `ticks`, and advances `ticks.from` past those that are healthy.
+  ZoneHealth evaluate_ticks(const ZoneConfig& zone, TickInterval& ticks) const;
+
+ private:
+  /// Exceeds the idle ticks of a window with kMaxTripDelay and of its refusal's deferral.
+  static constexpr std::size_t kSlotsPerTerminal = 64;
+
+  struct Slot {
+    Tick tick = Tick::min();
+    TerminalRecord record;
+  };
+
+  static std::size_t get_slot_index(std::uint32_t terminal_index, Tick tick);
+
+  TerminalTable terminals_;
+  std::vector<Slot> slots_;
+};
+
+}  // namespace wabp
