@@ -48,6 +48,10 @@ inline constexpr NodeId kProcessStartId{0xFFF8};
 /// kGapAccuracy. Releases up to 0.6.0 omit and ignore it.
 inline constexpr NodeId kSynchronizedId{0xFFF7};
 
+/// A member of a master's CoverageEntry. In its interval, the reporter also reports a fault that ends within its zone's
+/// trip delay and within a bridged gap. Releases up to 0.7.0 omit and ignore it.
+inline constexpr NodeId kDelayedFaultsId{0xFFF6};
+
 /// Returns whether the member `id` of a CoverageEntry is a substation, and none of the reserved ids.
 constexpr bool is_covered_substation(NodeId id) { return id < NodeId{0xFFF0}; }
 

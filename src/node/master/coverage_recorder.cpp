@@ -177,6 +177,7 @@ CoverageEntry CoverageRecorder::make_entry(Tick until) const {
   CoverageEntry entry{config_.id, config_.area.id, until, {{kMasterServiceId, service_from_.value_or(until)}}};
   entry.substations.push_back({kMasterServiceId, std::min(get_followed_start(), kEmptyIntervalStart)});
   entry.substations.push_back({kOwnOrdersId, std::min(own_orders_from_, kEmptyIntervalStart)});
+  entry.substations.push_back({kDelayedFaultsId, service_from_.value_or(until)});
   if (boot_id_ != 0) {
     entry.substations.push_back({kHostBootId, Tick{boot_id_ * 1ms}});
     entry.substations.push_back({kHostBootTimeId, boot_time_});

@@ -68,6 +68,8 @@ void AreaCoverage::add_entry(const CoverageEntry& entry, const MisdatedCoverage&
       const Tick service_from = entry.substations.front().from;
       const Tick valid_from = misdated.find_valid_start(entry, std::max(from, service_from));
       own_orders_.add_interval(entry.reporter, service_from, {valid_from > service_from ? valid_from : from, until});
+    } else if (substation == kDelayedFaultsId) {
+      master_ticks_[substation][entry.reporter] += make_interval(from, until);
     } else if (substation == kRevokedCoverageId) {
       covered_ticks_[substation] += make_interval(from, until);
     } else if (is_covered_substation(substation) || substation == kLegacyPeriodId) {

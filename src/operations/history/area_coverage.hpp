@@ -43,7 +43,7 @@ class AreaCoverage {
   /// Returns whether the masters received the frames of `substation` throughout `ticks`, and logged every report of
   /// them.
   bool is_covered_by_masters(NodeId substation, TickInterval ticks) const;
-  /// The same for `master` alone.
+  /// The same for `master` alone. `substation` may be kDelayedFaultsId.
   bool is_covered_by(NodeId master, NodeId substation, TickInterval ticks) const;
   /// Returns whether any entry covers `substation` at `tick` or later.
   bool is_covered_after(NodeId substation, Tick tick) const;

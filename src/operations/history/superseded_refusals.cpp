@@ -48,14 +48,12 @@ bool is_observed_by_peer(const RefusalEntry& entry, const AreaConfig& area, cons
   if (zone == nullptr || peer_zone == nullptr || zone->terminals != peer_zone->terminals) {
     return false;
   }
-  // Coverage bridges short gaps, in which the peer may have missed a fault that ended within the trip delay.
-  if (peer_zone->settings.trip_delay > 0ms) {
-    return false;
-  }
   // The refusal of a longer gap in the records starts kMaxBridgedGap before its end.
   const TickInterval ticks{to_tick(window.start - kMaxBridgedGap),
                            to_tick(get_window_close_time(window, zone->settings, own_catalog->get_area().timing))};
+  // Coverage bridges short gaps, in which releases up to 0.7.0 missed a fault that ended within the trip delay.
   return coverage.has_reports_of(peer, ticks) &&
+         (peer_zone->settings.trip_delay == 0ms || coverage.is_covered_by(peer, kDelayedFaultsId, ticks)) &&
          std::ranges::all_of(get_substations(zone->terminals),
                              [&](NodeId substation) { return coverage.is_covered_by(peer, substation, ticks); });
 }

@@ -57,18 +57,22 @@ bool CoverageIndex::is_superseded_by_peer(const RefusalEntry& entry) const {
   const Window& window = entry.refusal.window;
   const ZoneConfig& zone = analysis_.get_zone(window.zone);
   const AreaConfig& area = analysis_.get_area(zone.area);
-  if (window.stage != 1 || !is_master(area, entry.reporter) || zone.settings.trip_delay > 0ms) {
+  if (window.stage != 1 || !is_master(area, entry.reporter)) {
     return false;
   }
   const NodeId peer = get_peer_master(area, entry.reporter);
   const Duration length = area.timing.window_length;
+  const Duration delayed_length = length + zone.settings.trip_delay;
   const auto is_covered_by_peer = [&](NodeId member) {
     const auto covered = reporter_times_.find({peer, member});
     return covered != reporter_times_.end() &&
-           covered->second.covers({window.start - kMaxBridgedGap, window.start + length});
+           covered->second.covers({window.start - kMaxBridgedGap, window.start + delayed_length});
   };
   const auto has_peer_refusal = [&](const WindowHistory* history) {
-    return std::ranges::count(history->refusals, peer, &RefusalEntry::reporter) > 0;
+    return std::ranges::any_of(history->refusals, [&](const RefusalEntry& other) {
+      return other.reporter == peer && (std::chrono::abs(other.refusal.window.start - window.start) <= length ||
+                                        other.refusal.reason == RefusalReason::missing_frames);
+    });
   };
   bool has_missed_decision = false;
   for (const WindowHistory* history : list_windows(zone.id, {window.start - 1s, window.start - 1ms})) {
@@ -81,9 +85,9 @@ bool CoverageIndex::is_superseded_by_peer(const RefusalEntry& entry) const {
                                     reason == RefusalReason::unexplained_differential;
   // The coverage of releases up to 0.6.0 lacks kOwnOrdersId, and supersedes no refusal of a master.
   return (reason == RefusalReason::missing_frames || (has_missed_inception && has_missed_decision)) &&
-         is_covered_by_peer(kOwnOrdersId) &&
+         is_covered_by_peer(kOwnOrdersId) && (delayed_length == length || is_covered_by_peer(kDelayedFaultsId)) &&
          std::ranges::all_of(zone.terminals, is_covered_by_peer, &ZoneTerminal::substation) &&
-         std::ranges::none_of(list_windows(zone.id, {window.start - length, window.start + length}), has_peer_refusal);
+         std::ranges::none_of(list_windows(zone.id, {window.start - delayed_length, window.start + delayed_length}), has_peer_refusal);
 }
 
 bool CoverageIndex::is_superseded(const RefusalEntry& entry) const {

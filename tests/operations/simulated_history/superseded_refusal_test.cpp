@@ -21,8 +21,8 @@ std::vector<RefusalEntry> list_logged_refusals(const SimulatedHistory& history) 
 /// The parameter is the master that loses frames.
 class MasterWithoutFrames : public testing::TestWithParam<std::string> {
  protected:
-  static SimulatedHistory simulate_storm() {
-    return SimulatedHistory(format_scenario(fmt::format(
+  static SimulatedHistory simulate_storm(const std::string& settings = "") {
+    return SimulatedHistory(settings + format_scenario(fmt::format(
         "{{at_ms = 300, action = 'storm', count = 20, duration_ms = 1500}}, {{at_ms = 300, action = 'cut', "
         "target = 'random_substations:2', peer = 'area0-{}', duration_ms = 200, repeat = 5, every_ms = 300}}",
         GetParam())));
@@ -41,6 +41,32 @@ TEST_P(MasterWithoutFrames, AddsNoRowOfAZoneThatItsPeerObserved) {
     EXPECT_THAT(list_outcomes(list_rows(history.get_sources(), {.order = order})),
                 testing::AllOf(testing::SizeIs(20), testing::Each("on_time")));
   }
+}
+
+TEST_P(MasterWithoutFrames, AddsNoRowOfAZoneWithATripDelayUnlessThePeerIsOfAnEarlierRelease) {
+  const SimulatedHistory history = simulate_storm("protection.trip_delay_ms = 100\n");
+  EXPECT_THAT(history.get_report().violations, IsEmpty());
+  EXPECT_GT(history.get_report().healthy_master_refusal_count, 10);
+  EXPECT_EQ(history.get_report().healthy_refusal_count, 0);
+  EXPECT_THAT(list_outcomes(list_rows(history.get_sources())),
+              testing::AllOf(testing::SizeIs(history.get_record().grid.faults.size()), testing::Each("on_time")));
+
+  std::vector<HistorySource> earlier_sources = history.get_sources();
+  for (HistorySource& source : earlier_sources) {
+    source.read_page = [read_page = source.read_page](const PageQuery& query) {
+      LogPage page = read_page(query);
+      for (PageEntry& page_entry : page.entries) {
+        if (LogEntry entry; decode_entry(page_entry.bytes, entry) && std::holds_alternative<CoverageEntry>(entry)) {
+          for (CoveredSubstation& member : std::get<CoverageEntry>(entry).substations) {
+            member.from = member.substation == kDelayedFaultsId ? std::get<CoverageEntry>(entry).until : member.from;
+          }
+          page_entry.bytes = encode_entry(entry);
+        }
+      }
+      return page;
+    };
+  }
+  EXPECT_THAT(list_outcomes(list_rows(earlier_sources)), testing::Contains("refused"));
 }
 
 TEST_P(MasterWithoutFrames, GivesNoEventForASupersededRefusal) {
