@@ -77,6 +77,8 @@ void AreaCoverage::add_entry(const CoverageEntry& entry, const MisdatedCoverage&
           make_interval(misdated.find_valid_start(entry, from), until);
       if (substation != entry.reporter) {
         master_ticks_[substation][entry.reporter] += make_interval(misdated.find_valid_start(entry, from), until);
+      } else {
+        own_entry_ends_[substation] = std::max(own_entry_ends_[substation], until);
       }
     }
   }
@@ -153,9 +155,11 @@ bool AreaCoverage::is_covered_by(NodeId master, NodeId substation, TickInterval 
          !is_invalidated(substation, ticks);
 }
 
-bool AreaCoverage::is_covered_after(NodeId substation, Tick tick) const {
-  const auto covered = covered_ticks_.find(substation);
-  return covered != covered_ticks_.end() && boost::icl::intersects(covered->second, make_interval(tick, Tick::max()));
+bool AreaCoverage::has_executions_of(NodeId substation, TickInterval ticks) const {
+  // A log is replicated in order. A master that has the frames of a trip reports it, even if the substation cannot.
+  const auto own_end = own_entry_ends_.find(substation);
+  return (own_end != own_entry_ends_.end() && own_end->second > ticks.until) ||
+         is_covered_by_masters(substation, {ticks.from, ticks.until + 1ms});
 }
 
 std::optional<Tick> AreaCoverage::find_start(const std::set<NodeId>& substations) const {

@@ -45,8 +45,8 @@ class AreaCoverage {
   bool is_covered_by_masters(NodeId substation, TickInterval ticks) const;
   /// The same for `master` alone. `substation` may be kDelayedFaultsId.
   bool is_covered_by(NodeId master, NodeId substation, TickInterval ticks) const;
-  /// Returns whether any entry covers `substation` at `tick` or later.
-  bool is_covered_after(NodeId substation, Tick tick) const;
+  /// Returns whether the logs would show a trip that `substation` executed during `ticks`.
+  bool has_executions_of(NodeId substation, TickInterval ticks) const;
   bool has_term_start(NodeId master, TickInterval ticks) const {
     return term_starts_.lower_bound({master, ticks.from}) != term_starts_.upper_bound({master, ticks.until});
   }
@@ -64,6 +64,8 @@ class AreaCoverage {
   std::map<NodeId, TickSet> covered_ticks_;
   /// The part of `covered_ticks_` that masters have logged, by substation and then by master.
   std::map<NodeId, std::map<NodeId, TickSet>> master_ticks_;
+  /// The end of the latest entry that each substation has logged itself.
+  std::map<NodeId, Tick> own_entry_ends_;
   std::set<std::pair<NodeId, Tick>> term_starts_;
   std::map<NodeId, TickSet> overwritten_gaps_;
   std::map<NodeId, TickSet> outages_;

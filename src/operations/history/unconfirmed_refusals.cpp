@@ -32,9 +32,8 @@ bool may_lack_decision(const FaultHistory& fault, const AreaCoverage& coverage,
            (!is_deferred(entry) &&
             !coverage.has_term_start(entry.reporter, {to_tick(ticks.from - area.timing.window_length), ticks.until}));
   };
-  // A substation sends its breaker log as soon as a master reaches it.
   const auto is_unreached = [&](const ZoneTerminal& breaker) {
-    return !coverage.is_covered_after(breaker.substation, ticks.until);
+    return !coverage.has_executions_of(breaker.substation, ticks);
   };
   const auto may_have_commanded = [&](NodeId master) {
     return std::ranges::count(refusals, master, &RefusalEntry::reporter) == 0 &&

@@ -1,5 +1,4 @@
 #include "operations/simulated_history/simulated_history.hpp"
-#include "support/expected_failure.hpp"
 
 namespace wabp {
 namespace {
@@ -36,8 +35,7 @@ TEST(UnloggedTrip, IsUnconfirmedIfTheSubstationsDiskIsFull) {
       "{at_ms = 800, action = 'cut', target = 'area0-standby', peer = 'terminal:f', duration_ms = 600},"
       "{at_ms = 990, action = 'kill', target = 'area0-primary', scope = 'host', on = 'decision', sent_count = 1}"));
   EXPECT_EQ(history.get_record().grid.faults.at(0).periods.at(0).cleared_by, TripOrigin::wabp);
-  EXPECT_THAT(list_outcomes(history.list_fault_rows()).at(0),
-              has_known_bug("a trip reads refused while its substation's disk is full", "unconfirmed", "refused"));
+  EXPECT_EQ(list_outcomes(history.list_fault_rows()).at(0), "unconfirmed");
 }
 
 TEST(UnloggedTrip, IsRefusedOnceTheSubstationHasReturnedWithoutAnExecution) {
