@@ -10,6 +10,9 @@
 namespace wabp {
 namespace {
 
+/// Lets the log commit the merged entries, and keeps a refill from signaling a loss for each of its batches.
+constexpr Duration kMergeSettlingTime = 1s;
+
 std::string format_fault_value(const OrderedJson& value) {
   if (value.is_array()) {
     return quote_text(fmt::to_string(fmt::join(value.get<std::vector<std::string>>(), ", ")));
@@ -95,6 +98,16 @@ void MasterEventLog::add_verified_refusals(const VerifiedRefusals& verified, Dur
   }
 }
 
+void MasterEventLog::detect_merged_losses(Duration now) {
+  if (feed_.take_earlier_event_flag()) {
+    earlier_event_merged_at_ = now;
+  } else if (earlier_event_merged_at_ && now >= *earlier_event_merged_at_ + kMergeSettlingTime) {
+    earlier_event_merged_at_.reset();
+    has_lost_events_ = true;
+    spdlog::warn("the log has merged faults from before this process started, which this text log may lack");
+  }
+}
+
 std::vector<FaultEvent> MasterEventLog::log_entries(Duration now) {
   add_verified_refusals(refusal_verifier_.take_verified_refusals(now), now);
   const std::uint64_t dropped_count = feed_.read_entries([&](const LogEntry& entry, ByteSpan bytes, bool is_context) {
@@ -109,6 +122,7 @@ std::vector<FaultEvent> MasterEventLog::log_entries(Duration now) {
   log_dropped_events(dropped_count);
   const bool has_restarted = feed_.has_earlier_history() && !std::exchange(has_seen_earlier_history_, true);
   has_lost_events_ |= dropped_count > 0 || has_restarted;
+  detect_merged_losses(now);
   std::vector<FaultEvent> events = faults_.take_events(now);
   std::ranges::for_each(events, log_fault);
   return events;

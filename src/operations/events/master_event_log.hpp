@@ -31,11 +31,13 @@ class MasterEventLog {
   std::vector<FaultEvent> log_entries(Duration now);
   void log_alarms(const MasterStatus& status, Duration now);
 
-  /// Returns whether events have been lost since the previous call: by an overflow of the feed, or by a restart.
+  /// Returns whether events have been lost since the previous call: by an overflow of the feed, by a restart, or by
+  /// the merge of a fault from before the start.
   bool take_loss_flag() { return std::exchange(has_lost_events_, false); }
 
  private:
   void add_verified_refusals(const VerifiedRefusals& verified, Duration now);
+  void detect_merged_losses(Duration now);
   void log_entry(const LogEntry& entry);
   void log_conditions(const SubstationLinkStatus& link);
 
@@ -46,6 +48,8 @@ class MasterEventLog {
   RefusalVerifier refusal_verifier_;
   bool has_lost_events_ = false;
   bool has_seen_earlier_history_ = false;
+  /// Present until that loss has been signaled.
+  std::optional<Duration> earlier_event_merged_at_;
   /// An order arrives from the operator, the peer and the peer's log.
   boost::circular_buffer<decltype(SignedOrder::signature)> logged_orders_{4 * kTrackedOrderCount};
   AlarmSet logged_alarms_;

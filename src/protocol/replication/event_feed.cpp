@@ -43,6 +43,9 @@ void EventFeed::add_merged_entry(const LogEntry& entry) {
   const Timestamp started_at = started_at_;
   if (time < started_at) {
     mark_earlier_history();
+    if (window != nullptr && is_event(entry)) {
+      has_earlier_event_ = true;
+    }
   }
   const bool is_recent = time >= started_at - (window != nullptr ? kContextLength : Duration{});
   if (is_recent && is_event(entry) && !merged_entries_.push_encoded(entry)) {

@@ -28,6 +28,8 @@ class EventFeed {
 
   /// Reader: returns whether the log has shown a process or a fault from before `started_at`.
   bool has_earlier_history() const { return has_earlier_history_; }
+  /// Reader: returns whether the log has merged an entry of such a fault since the previous call.
+  bool take_earlier_event_flag() { return has_earlier_event_.exchange(false); }
 
   /// Reader: lowers `started_at` to `time`, the start of the process by the present clock.
   void correct_start_time(Timestamp time) { started_at_ = std::min(started_at_.load(), time); }
@@ -42,6 +44,7 @@ class EventFeed {
   ByteQueue merged_entries_;
   std::atomic<std::uint64_t> dropped_count_ = 0;
   std::atomic<bool> has_earlier_history_ = false;
+  std::atomic<bool> has_earlier_event_ = false;
 };
 
 }  // namespace wabp

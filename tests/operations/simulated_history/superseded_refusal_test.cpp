@@ -1,6 +1,5 @@
 #include "operations/events/master_event_log.hpp"
 #include "operations/simulated_history/simulated_history.hpp"
-#include "support/expected_failure.hpp"
 
 namespace wabp {
 namespace {
@@ -205,8 +204,9 @@ TEST(RefusalMergedAfterARestart, GivesAnEventOrSignalsALoss) {
   feed.add_merged_entry(refusal);
   event_log.log_entries(5s);
   const bool has_event = !event_log.log_entries(15s).empty();
-  EXPECT_THAT(has_event || event_log.take_loss_flag(),
-              has_known_bug("a refusal that is merged after a restart gives no event", true, false));
+  EXPECT_TRUE(has_event || event_log.take_loss_flag());
+  event_log.log_entries(25s);
+  EXPECT_FALSE(event_log.take_loss_flag());
 }
 
 class ReturningStandby : public testing::TestWithParam<std::tuple<std::string, bool>> {};
