@@ -92,14 +92,13 @@ void RefusalVerifier::start_query(Duration now) {
 VerifiedRefusals RefusalVerifier::apply_result(QueryResult result, Duration now) {
   VerifiedRefusals verified{.decision_entries = std::move(result.decision_entries)};
   std::erase_if(pending_refusals_, [&](const PendingRefusal& pending) {
-    if (!pending.is_queried) {
-      return false;
-    }
     const ByteVector bytes = encode_entry(pending.entry);
     if (result.superseded_refusals.contains(bytes)) {
       return true;
     }
-    const bool is_reported = result.listed_refusals.contains(bytes) || query_started_at_ >= pending.deadline;
+    // A listed refusal counts even if it was not due, because the event takes its id from the row's earliest one.
+    const bool is_reported =
+        result.listed_refusals.contains(bytes) || (pending.is_queried && query_started_at_ >= pending.deadline);
     if (is_reported) {
       verified.refusals.push_back(pending.entry);
     }

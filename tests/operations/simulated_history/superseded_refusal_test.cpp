@@ -209,6 +209,32 @@ TEST(RefusalMergedAfterARestart, GivesAnEventOrSignalsALoss) {
   EXPECT_FALSE(event_log.take_loss_flag());
 }
 
+TEST(RefusalEvent, HasTheIdOfItsRowEvenIfALaterRefusalIsVerifiedFirst) {
+  const SimulatedHistory history(format_scenario(
+      "{at_ms = 1000, action = 'fault', name = 'f', type = 'abc', local_clear_ms = 80}, {at_ms = 200, action = 'kill', "
+      "target = 'area0-standby'}, {at_ms = 1004, action = 'kill', target = 'terminal:f'}"));
+  MergedHistory merged(history.get_sources(), PageQuery{});
+  std::optional<FaultHistory> row = merged.read_fault();
+  while (row && (row->may_lack_decision || row->get_entries<RefusalEntry>().size() < 2)) {
+    row = merged.read_fault();
+  }
+  std::vector<RefusalEntry> refusals = row.value().get_entries<RefusalEntry>();
+  std::ranges::sort(refusals, std::greater(), [](const RefusalEntry& entry) { return entry.refusal.window.start; });
+  ASSERT_NE(refusals.front().refusal.window, row->window);
+
+  EventFeed feed(MasterEventLog::kFeedCapacity, Timestamp{});
+  MasterEventLog event_log(history.get_sources().front(), feed, 0s);
+  feed.add_own_entry(refusals.front());
+  event_log.log_entries(0s);
+  feed.add_own_entry(refusals.back());
+  std::vector<FaultEvent> events = event_log.log_entries(200ms);
+  for (int poll_count = 0; events.empty() && poll_count < 3000; ++poll_count) {
+    std::this_thread::sleep_for(10ms);
+    events = event_log.log_entries(400ms);
+  }
+  EXPECT_THAT(events, ElementsAre(testing::Field(&FaultEvent::window, row->window)));
+}
+
 class ReturningStandby : public testing::TestWithParam<std::tuple<std::string, bool>> {};
 
 INSTANTIATE_TEST_SUITE_P(StuckBreaker, ReturningStandby,
