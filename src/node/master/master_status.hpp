@@ -96,6 +96,9 @@ struct MasterStatus {
   std::vector<OrderProgress> recent_orders;
   /// Each substation's answers to the trip tests of the last kOrderLifetime.
   std::vector<std::pair<NodeId, TripTestResult>> recent_trip_tests;
+
+  /// Returns whether a rollout has ever released or adopted one of the area's zones, even if it was aborted.
+  bool has_ownership_order() const { return std::ranges::any_of(settings, sets_ownership, &OperatorOrder::action); }
 };
 
 inline OrderState make_order_state(const MasterStatus& status) {

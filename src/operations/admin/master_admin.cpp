@@ -48,7 +48,7 @@ std::vector<std::shared_ptr<Pollable>> start_admin_service(const MasterDaemonCon
     progress->time = to_tick(status.time - status.clock_error);
     progress->extended_entry_end = status.extended_entry_end;
     progress->covered_until = status.covered_until;
-    progress->has_released_zone = status.alarms.contains(Alarm::rollout_awaits_files);
+    progress->has_released_zone = status.has_ownership_order();
   };
   const auto gateway =
       std::make_shared<OrderGateway>(config.master, log_service, std::move(submit_order), std::move(copy_rejection));

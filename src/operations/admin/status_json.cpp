@@ -200,6 +200,7 @@ OrderedJson make_status_json(const AreaCatalog& catalog, const MasterStatus& sta
                {"covered_until", format_time(status.covered_until)},
                {"corrected_time", format_time(status.time - status.clock_error)},
                {"extended_entry_end", format_time(status.extended_entry_end)},
+               {"has_ownership_order", status.has_ownership_order()},
                {"key_ring_digest", status.key_ring_digest},
                {"zone_count", status.zones.size()},
                {"witnesses", OrderedJson::array()},

@@ -19,7 +19,7 @@ struct MasterProgress {
   /// See MasterStatus.
   Tick covered_until;
   Tick extended_entry_end;
-  /// The master raises Alarm::rollout_awaits_files.
+  /// The master may have released a zone at some time; see MasterStatus::has_ownership_order().
   bool has_released_zone = false;
 };
 

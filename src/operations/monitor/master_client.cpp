@@ -109,9 +109,8 @@ std::optional<MasterProgress> MasterClient::read_progress(const OrderedJson& sta
   const bool shares_error =
       std::chrono::abs(local_time - read_tick("time")) < std::chrono::abs(local_time - corrected_time);
   const Tick time = shares_error ? corrected_time : std::max(corrected_time, local_time);
-  const OrderedJson alarms = status.value("alarms", OrderedJson::array());
-  const bool has_released_zone =
-      std::find(alarms.begin(), alarms.end(), OrderedJson(wabp::get_name(Alarm::rollout_awaits_files))) != alarms.end();
+  // Releases up to 0.7.0 omit it.
+  const bool has_released_zone = status.value("has_ownership_order", true);
   return MasterProgress{status["history_complete"] == OrderedJson(true), time, read_tick("covered_until"),
                         read_tick("extended_entry_end"), has_released_zone};
 }

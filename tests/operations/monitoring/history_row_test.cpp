@@ -1,8 +1,8 @@
 #include "common/core/random.hpp"
+#include "operations/admin/status_json.hpp"
 #include "operations/admin/history_routes.hpp"
 #include "operations/history/text_formats.hpp"
 #include "operations/monitoring/logged_area.hpp"
-#include "support/expected_failure.hpp"
 
 namespace wabp {
 namespace {
@@ -273,17 +273,17 @@ TEST_F(HistoryRows, RefusalIsUnconfirmedWhileAnotherAreaMayOwnItsZone) {
     return outcomes;
   };
   EXPECT_THAT(list_outcomes(), testing::ElementsAre("refused", "unconfirmed", "unconfirmed"));
-  const auto query_running_master = [&](bool has_released_zone) {
+  // `action` is that of the latest order on the zone's ownership.
+  const auto query_running_master = [&](OrderAction action) {
     const MasterClients clients = make_clients();
     HistorySource source = get_history_sources(clients).front();
-    source.query_progress = [=] { return MasterProgress{.time = Tick{60s}, .has_released_zone = has_released_zone}; };
+    const MasterStatus status{.time = Tick{60s}, .settings = {make_order(action, 4000, 0).signed_order.order}};
+    source.query_progress = [&] { return clients.front().read_progress(make_status_json(*source.catalog, status)); };
     MergedHistory history({source}, PageQuery{.first = Tick{3000ms}});
     return summarize_fault(history.read_fault().value())["outcome"].get<std::string>();
   };
-  EXPECT_EQ(query_running_master(true), "unconfirmed");
-  // See journal/bugs/one-area-refused-a-moving-zone.md.
-  EXPECT_THAT(query_running_master(false),
-              has_known_bug("a master that has aborted the rollout reads no orders", "unconfirmed", "refused"));
+  EXPECT_EQ(query_running_master(OrderAction::release), "unconfirmed");
+  EXPECT_EQ(query_running_master(OrderAction::adopt), "unconfirmed") << "after `rollout abort`";
   // The area now has the files of the zone's new owner.
   primary.master.zones.front().ownership_id = standby.master.zones.front().ownership_id = 5;
   EXPECT_THAT(list_outcomes(), testing::ElementsAre("unconfirmed", "unconfirmed", "refused"));
