@@ -21,7 +21,8 @@ Reading the code showed three more conditions:
 - A master covers substations, not zones. During a grid change the peer's catalog must have the zone, with the same terminals.
 - A refusal starts at most 64 ms before the end of its gap, so the coverage must begin that much earlier.
 
-A tester found a fourth: with a trip delay, [a short gap of the peer erased a fault's only row](bugs/peer-with-a-short-gap-erased-a-row.md). Such zones are now excluded.
+A tester found a fourth: with a trip delay, [a short gap of the peer erased a fault's only row](bugs/peer-with-a-short-gap-erased-a-row.md). Such zones were excluded at first.
+Masters now report that fault, and say so with the member `kDelayedFaultsId` of each coverage entry, so only the coverage of 0.7.0 remains excluded.
 
 The checker applies the same rule with its own code, so a real fault that loses its row violates P4.
 

@@ -5,5 +5,5 @@
 - **Fix:** if a query has one area, a refusal reads `unconfirmed` unless that area's orders show that it owned the zone throughout the window. A query of several areas is unchanged. The check no longer excuses the row.
 - **Rejected:** a reason of its own for such a refusal, which would hide the real one and add a value to the stored format.
 - **Cost:** such a query reads the area's orders once, if it has a refusal and the zone can have moved, or if no master answers.
-- **Open:** after `rollout abort`, a running former area no longer shows that it had released the zone. The other area can have tripped it only after an interrupted `commit`.
-- **Test:** `monitoring.HistoryRows.RefusalIsUnconfirmedWhileAnotherAreaMayOwnItsZone`, with an expected failure for the open case.
+- **After `rollout abort`** the row still read `refused`, because the status showed only a release in force. It now has `has_ownership_order`, which an abort leaves true. A master of 0.7.0 omits it, so its orders are always read.
+- **Test:** `monitoring.HistoryRows.RefusalIsUnconfirmedWhileAnotherAreaMayOwnItsZone`.
