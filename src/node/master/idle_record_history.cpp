@@ -10,8 +10,7 @@ namespace {
 /// Returns whether neither the fault rule nor the reporter of last resort has anything to report for `records`.
 bool is_proven_healthy(const ZoneConfig& zone, Tick tick, ZoneRecords records) {
   const RecordSummary summary(records);
-  return summary.has_usable_evidence() &&
-         evaluate_zone(zone.id, zone.kind, zone.settings, tick, summary).is_healthy &&
+  return summary.has_usable_evidence() && evaluate_zone(zone.id, zone.kind, zone.settings, tick, summary).is_healthy &&
          !has_unexplained_differential(zone, tick, records, kDropoutPercent / 100.0);
 }
 

@@ -32,8 +32,8 @@ class RefusalCoordinator final : public ConflictBounds {
   bool is_notice_due() const { return clock_.monotonic >= next_notice_at_; }
   void send_notice(const DecisionEngine& engine, bool is_clock_good);
 
-  /// Makes `refusal` of `zone` final at once, unless it forbids a trip and defers_refusal() holds. The entry of a refusal
-  /// for lack of frames waits for them even if it is final.
+  /// Makes `refusal` of `zone` final at once, unless it forbids a trip and defers_refusal() holds. The entry of a
+  /// refusal for lack of frames waits for them even if it is final.
   void submit_refusal(const ZoneConfig& zone, const Refusal& refusal);
   /// Drops each unlogged refusal whose zone `history` has since proven healthy.
   void drop_disproven_refusals(const IdleRecordHistory& history);

@@ -334,8 +334,9 @@ std::map<ZoneId, Tick> MergedHistory::find_moved_zones() const {
 }
 
 bool MergedHistory::has_unread_former_area(const ZoneConfig& zone) const {
-  return zone.former_areas &&
-         std::ranges::any_of(*zone.former_areas, [this](const FormerArea& former) { return !areas_.contains(former.area); });
+  return zone.former_areas && std::ranges::any_of(*zone.former_areas, [this](const FormerArea& former) {
+           return !areas_.contains(former.area);
+         });
 }
 
 std::vector<const AreaCatalog*> MergedHistory::list_later_catalogs(const Area& area, Tick tick) const {

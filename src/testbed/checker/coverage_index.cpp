@@ -87,7 +87,8 @@ bool CoverageIndex::is_superseded_by_peer(const RefusalEntry& entry) const {
   return (reason == RefusalReason::missing_frames || (has_missed_inception && has_missed_decision)) &&
          is_covered_by_peer(kOwnOrdersId) && (delayed_length == length || is_covered_by_peer(kDelayedFaultsId)) &&
          std::ranges::all_of(zone.terminals, is_covered_by_peer, &ZoneTerminal::substation) &&
-         std::ranges::none_of(list_windows(zone.id, {window.start - delayed_length, window.start + delayed_length}), has_peer_refusal);
+         std::ranges::none_of(list_windows(zone.id, {window.start - delayed_length, window.start + delayed_length}),
+                              has_peer_refusal);
 }
 
 bool CoverageIndex::is_superseded(const RefusalEntry& entry) const {

@@ -1,6 +1,6 @@
 #include "common/core/random.hpp"
-#include "operations/admin/status_json.hpp"
 #include "operations/admin/history_routes.hpp"
+#include "operations/admin/status_json.hpp"
 #include "operations/history/text_formats.hpp"
 #include "operations/monitoring/logged_area.hpp"
 
@@ -278,7 +278,9 @@ TEST_F(HistoryRows, RefusalIsUnconfirmedWhileAnotherAreaMayOwnItsZone) {
     const MasterClients clients = make_clients();
     HistorySource source = get_history_sources(clients).front();
     const MasterStatus status{.time = Tick{60s}, .settings = {make_order(action, 4000, 0).signed_order.order}};
-    source.query_progress = [&] { return clients.front().read_progress(make_status_json(*source.catalog, status)); };
+    source.query_progress = [&] {
+      return make_clients().front().read_progress(make_status_json(*source.catalog, status));
+    };
     MergedHistory history({source}, PageQuery{.first = Tick{3000ms}});
     return summarize_fault(history.read_fault().value())["outcome"].get<std::string>();
   };
@@ -314,10 +316,13 @@ TEST_F(HistoryRows, RefusalOfAStandbyIsUnconfirmedWithoutTheHoldersReports) {
   EXPECT_EQ(get_outcome({end_refusal}), "unconfirmed");
   EXPECT_EQ(get_outcome({refusal, end_refusal, make_holder_coverage(Tick{1200ms})}), "refused");
   write_log(primary.runtime.data_directory, {.entries = {make_holder_coverage(Tick{900ms})}});
-  // A readable log that ends before the fault lacks the reports too, until the substation has been reached.
+  // A readable log that ends before the fault lacks the reports too, until the substation's own log has arrived.
   EXPECT_EQ(get_outcome({refusal}), "unconfirmed");
   EXPECT_EQ(get_outcome({refusal, CoverageEntry{kStandby, {}, Tick{3000ms}, {{kSubstation, Tick{2000ms}}}}}),
+            "unconfirmed");
+  EXPECT_EQ(get_outcome({refusal, CoverageEntry{kSubstation, {}, Tick{3000ms}, {{kSubstation, Tick{2000ms}}}}}),
             "refused");
+  EXPECT_EQ(get_outcome({refusal, CoverageEntry{kStandby, {}, Tick{3000ms}, {{kSubstation, Tick{900ms}}}}}), "refused");
 }
 
 }  // namespace

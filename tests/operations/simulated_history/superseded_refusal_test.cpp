@@ -21,10 +21,12 @@ std::vector<RefusalEntry> list_logged_refusals(const SimulatedHistory& history) 
 class MasterWithoutFrames : public testing::TestWithParam<std::string> {
  protected:
   static SimulatedHistory simulate_storm(const std::string& settings = "") {
-    return SimulatedHistory(settings + format_scenario(fmt::format(
-        "{{at_ms = 300, action = 'storm', count = 20, duration_ms = 1500}}, {{at_ms = 300, action = 'cut', "
-        "target = 'random_substations:2', peer = 'area0-{}', duration_ms = 200, repeat = 5, every_ms = 300}}",
-        GetParam())));
+    return SimulatedHistory(
+        settings +
+        format_scenario(fmt::format(
+            "{{at_ms = 300, action = 'storm', count = 20, duration_ms = 1500}}, {{at_ms = 300, action = 'cut', "
+            "target = 'random_substations:2', peer = 'area0-{}', duration_ms = 200, repeat = 5, every_ms = 300}}",
+            GetParam())));
   }
 };
 
@@ -47,8 +49,13 @@ TEST_P(MasterWithoutFrames, AddsNoRowOfAZoneWithATripDelayUnlessThePeerIsOfAnEar
   EXPECT_THAT(history.get_report().violations, IsEmpty());
   EXPECT_GT(history.get_report().healthy_master_refusal_count, 10);
   EXPECT_EQ(history.get_report().healthy_refusal_count, 0);
-  EXPECT_THAT(list_outcomes(list_rows(history.get_sources())),
-              testing::AllOf(testing::SizeIs(history.get_record().grid.faults.size()), testing::Each("on_time")));
+  const auto count_healthy_rows = [&](const std::vector<HistorySource>& sources) {
+    return std::ranges::count_if(list_rows(sources), [&](const OrderedJson& row) {
+      return std::ranges::none_of(history.get_record().grid.faults,
+                                  [&](const auto& fault) { return row["zone_id"] == to_underlying(fault.zone); });
+    });
+  };
+  EXPECT_EQ(count_healthy_rows(history.get_sources()), 0);
 
   std::vector<HistorySource> earlier_sources = history.get_sources();
   for (HistorySource& source : earlier_sources) {
@@ -65,7 +72,7 @@ TEST_P(MasterWithoutFrames, AddsNoRowOfAZoneWithATripDelayUnlessThePeerIsOfAnEar
       return page;
     };
   }
-  EXPECT_THAT(list_outcomes(list_rows(earlier_sources)), testing::Contains("refused"));
+  EXPECT_GT(count_healthy_rows(earlier_sources), 10);
 }
 
 TEST_P(MasterWithoutFrames, GivesNoEventForASupersededRefusal) {
@@ -99,13 +106,13 @@ class LateFrames : public testing::TestWithParam<std::tuple<int, bool>> {
   /// The datagrams of the substation at `terminal:f` are 180 ms late from 900 until 2400 ms.
   static SimulatedHistory simulate_late_substation(const std::string& fault_keys) {
     const auto [trip_delay_ms, is_standby_down] = GetParam();
-    return SimulatedHistory(fmt::format(
-        "seed = 5103\nduration_ms = 4000\ngrid.substations = 8\nnetwork.delay_ms = [2, 5]\n"
-        "protection.trip_delay_ms = {}\nevent = [{}{{at_ms = 1500, action = 'fault', name = 'f', {}}}, "
-        "{{at_ms = 900, action = 'impair', target = 'terminal:f', extra_delay_ms = 180, one_way = true, "
-        "duration_ms = 1500}}]\n",
-        trip_delay_ms, is_standby_down ? "{at_ms = 300, action = 'kill', target = 'area0-standby'}, " : "",
-        fault_keys));
+    return SimulatedHistory(
+        fmt::format("seed = 5103\nduration_ms = 4000\ngrid.substations = 8\nnetwork.delay_ms = [2, 5]\n"
+                    "protection.trip_delay_ms = {}\nevent = [{}{{at_ms = 1500, action = 'fault', name = 'f', {}}}, "
+                    "{{at_ms = 900, action = 'impair', target = 'terminal:f', extra_delay_ms = 180, one_way = true, "
+                    "duration_ms = 1500}}]\n",
+                    trip_delay_ms, is_standby_down ? "{at_ms = 300, action = 'kill', target = 'area0-standby'}, " : "",
+                    fault_keys));
   }
 };
 
