@@ -3,9 +3,6 @@
 #include <spdlog/spdlog.h>
 #include <CLI/CLI.hpp>
 #include <csignal>
-#include <thread>
-
-#include "platform/runtime/trial.hpp"
 
 #include "common/core/errors.hpp"
 #include "common/core/invariant.hpp"
@@ -117,22 +114,10 @@ void run_node(Node& node, UdpTransport& transport, std::vector<std::shared_ptr<P
                  get_name(is_busy_polling ? PollingMode::busy : PollingMode::sleep));
   }
   EventLoop loop(node, receivers, std::move(pollables), is_busy_polling);
-  const std::jthread writer([](const std::stop_token& token) {
-    for (int count = 1; !token.stop_requested(); ++count) {
-      std::this_thread::sleep_for(100ms);
-      if (trial::is_enabled && count % 20 == 0) {
-        trial::statistics.write_file("substation");
-      }
-    }
-  });
   configure_decision_thread(config);
-  trial::is_enabled = !prefers_busy_polling && trial::is_realtime();
   callbacks.on_start();
   release_parent();
   while (!is_stop_requested() && !callbacks.is_finished()) {
-    if (trial::is_enabled) {
-      trial::apply_variant(read_system_time(), 0);
-    }
     loop.run_iteration();
     callbacks.on_iteration();
   }

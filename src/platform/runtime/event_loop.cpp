@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "platform/runtime/trial.hpp"
-
 namespace wabp {
 namespace {
 
@@ -87,9 +85,6 @@ Timestamp EventLoop::deliver_datagrams() {
   for (; input != nullptr; input = find_oldest_input()) {
     const ReceivedDatagram& datagram = input->pending.front();
     input->pending = input->pending.subspan(1);
-    if (trial::is_enabled) {
-      trial::statistics.add_sample(datagram.received_at, read_system_time() - datagram.received_at);
-    }
     node_.on_datagram(datagram.bytes, datagram.received_at, clock, input - inputs_.data());
     has_backlog_ = input->pending.empty() && input->may_have_more;
     if (has_backlog_) {

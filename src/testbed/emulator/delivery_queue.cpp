@@ -1,6 +1,6 @@
 #include "testbed/emulator/delivery_queue.hpp"
 
-#include "platform/runtime/trial.hpp"
+#include "platform/runtime/clock.hpp"
 
 namespace wabp {
 
@@ -43,9 +43,6 @@ bool DeliveryQueue::send_due_datagrams(Timestamp now, DeliveryLog& log) {
   const Timestamp sent_at = read_system_time();
   for (const OutgoingDatagram* datagram : batch_) {
     log.summary.lateness.record_action(datagram->due_at, sent_at, datagram->delivery.copy_count);
-    if (trial::is_enabled) {
-      trial::statistics.add_sample(datagram->due_at, sent_at - datagram->due_at);
-    }
     if (datagram->delivery.is_command) {
       log.commands.push_back({datagram->delivery.destination, datagram->due_at, sent_at});
     }

@@ -3,7 +3,7 @@
 #include <set>
 #include <thread>
 
-#include "platform/runtime/trial.hpp"
+#include "platform/runtime/clock.hpp"
 
 namespace wabp {
 namespace {
@@ -47,14 +47,10 @@ TrafficRecord ShardPool::run_until_stopped(std::size_t thread_count,
     worker.next_backup_check = worker.backup_shards.empty() ? kNever : Timestamp{};
     threads.emplace_back([&, index] {
       configure_thread(index);
-      trial::is_enabled = thread_count == 1 && trial::is_realtime();
       run_worker(workers[index]);
     });
   }
   threads.clear();
-  if (trial::is_enabled) {
-    trial::statistics.write_file("emulator");
-  }
 
   EmulatorSummary summary;
   for (const Worker& worker : workers) {
@@ -83,9 +79,6 @@ void ShardPool::run_worker(Worker& worker) {
     if (is_starting && !is_starting_) {
       is_starting = false;
       worker.log = {};
-    }
-    if (trial::is_enabled) {
-      trial::apply_variant(woke_at, 2);
     }
     bool has_backlog = true;
     for (Timestamp now = woke_at; has_backlog && now < woke_at + kCheckInterval; now = read_system_time()) {

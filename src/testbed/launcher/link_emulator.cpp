@@ -1,8 +1,6 @@
 #include "testbed/launcher/link_emulator.hpp"
 
 #include <fmt/core.h>
-#include <filesystem>
-#include <fstream>
 
 #include "platform/runtime/clock.hpp"
 #include "testbed/emulator/delay_line.hpp"
@@ -169,21 +167,6 @@ std::optional<std::string> LinkEmulator::wait_for_shards(HostRecord& host) {
   const LatenessSummary& lateness = host.lateness.emplace_back(total_.lateness.make_summary("link emulator"));
   std::ranges::copy(total_.lateness.stalls, std::back_inserter(host.stalls));
   host.measurements.push_back({"link_emulator_overflow_count", static_cast<double>(total_.overflow_count)});
-  std::map<std::string, double> sums;
-  std::error_code error;
-  for (const auto& entry : std::filesystem::directory_iterator("/dev/shm", error)) {
-    if (!pools_.empty() && entry.path().filename().string().starts_with("wabp-trial-") && !entry.path().has_extension()) {
-      std::ifstream file(entry.path());
-      std::string name;
-      for (double value = 0; file >> name >> value;) {
-        sums[name] += value;
-      }
-      std::filesystem::remove(entry.path(), error);
-    }
-  }
-  for (const auto& [name, value] : sums) {
-    host.measurements.push_back({name, value});
-  }
   total_.wake_lateness.add_measurements("emulator_thread", host);
   if (lateness.p50 <= kMaxMedianLateness &&
       total_.overflow_count <= lateness.sample_count / kDatagramsPerToleratedOverflow) {

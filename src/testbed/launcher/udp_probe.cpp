@@ -3,7 +3,7 @@
 #include "common/core/random.hpp"
 #include "common/wire/codec.hpp"
 #include "planning/planner/path_model.hpp"
-#include "platform/runtime/trial.hpp"
+#include "platform/runtime/clock.hpp"
 
 namespace wabp {
 namespace {
@@ -153,7 +153,6 @@ void UdpProbe::record_echo(const ProbeDatagram& probe, Timestamp received_at) {
   }
   // A command too must wake its receiver, so the one-way time ends in user space.
   statistics_.one_way.record_action(probe.sent_at, *probe.echoed_at);
-  trial::statistics.add_sample(probe.sent_at, *probe.echoed_at - probe.sent_at);
   statistics_.round_trip.record_action(probe.sent_at, received_at);
   PathPair& pair = pairs_[pair_index % pairs_.size()];
   PendingPair& pending = pending_pairs_[pair_index % pending_pairs_.size()];
@@ -194,12 +193,6 @@ HostRecord UdpProbe::make_results() const {
   if (const std::uint64_t sent_count = 2 * sent_pair_count_; sent_count > 0) {
     results.lateness = {statistics_.one_way.make_summary("UDP probe, one way"),
                         statistics_.round_trip.make_summary("UDP probe, round trip")};
-    for (int variant = 0; variant < 32; ++variant) {
-      for (int index = 0; index < 8; ++index) {
-        results.measurements.push_back({"trial.probe." + std::to_string(variant) + "." + std::to_string(index),
-                                        static_cast<double>(trial::statistics.cells[variant][index])});
-      }
-    }
     const std::uint64_t lost_count = sent_count - std::min(sent_count, results.lateness.front().sample_count);
     results.measurements.push_back({"udp_probe_sent_count", static_cast<double>(sent_count)});
     results.measurements.push_back({"udp_probe_lost_count", static_cast<double>(lost_count)});
