@@ -64,6 +64,19 @@ Slices of 250 ms could hide a cost of constant polling, so storms of 1,360 fault
 The delays that it aims at fell as predicted, which is worth about one point. **The totals cannot show that,** because the hosts' noise moves them by ten. They were 1.4 to 1.6 times the probe's with the change, 1.6 to 2.3 without, and 1.3 to 1.8 with 0.7.0. In the two runs of seed 1201 without a count, the grid simulator's host stalled too, and it lagged by 170 and 260 ms at p99.
 In the worst run, the probe of the host with 41% stolen was late for 24% of its datagrams, against 8% at 30% without polling. One run cannot tell whether polling did that; `--no-busy-polling` turns it off.
 
+## The substations' hosts stay as they are
+
+The misses beyond the probe's were then at the targets, so commit 9a359b83 compared their scheduling in the same way, in two storms of 40 s on two cores for each host. A factor without an effect differed by up to 24 microseconds.
+
+| The substations | Their delay: mean; over 4 ms | The probe's | Sum of the means |
+|---|---|---|---|
+| **SCHED_FIFO and pinned, as before** | 278; 1.6% | 2,553; 18.1% | 2,831 |
+| SCHED_FIFO, not pinned | 280; 1.6% | 2,638; 19.6% | 2,918 |
+| The default scheduler, pinned | 801; 6.0% | 2,201; 13.4% | 3,002 |
+| The default scheduler, not pinned | 728; 5.2% | 2,218; 13.3% | 2,946 |
+
+The tunnel and the substations compete for the same cores, so one's gain is the other's loss. Their emulator's mean doubled with the default scheduler, from 368 to 799, and the probe gained only 50.
+
 ## What stands in the way
 
 A polling master on the noisy host still reads 13% of its datagrams over 1 ms late, because its core is taken from it. The probe's one-way time exceeds 4 ms for 6% of its datagrams even from the quiet host. Only quieter machines remove those.
