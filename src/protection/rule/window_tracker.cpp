@@ -50,6 +50,14 @@ bool has_failed_single_core(const TerminalRecord* record) {
   return record != nullptr && !record->is_usable() && record->is_ct_unverified();
 }
 
+/// Returns whether one of the complete `records` of `tick` reports the execution of `window`.
+bool reports_trip(ZoneRecords records, Tick tick, const Window& window) {
+  return std::ranges::any_of(records, [&](const TerminalRecord* record) {
+    return record->has_flag(TerminalFlag::tripped) && !record->has_flag(TerminalFlag::breaker_failed) &&
+           tick - std::chrono::milliseconds{record->since_age_ms} == window.start;
+  });
+}
+
 /// Returns whether `records`, which trip `zone`, show that their substation has the same breakers for it.
 bool has_same_breakers(const ZoneConfig& zone, ZoneRecords records) {
   const BreakerDigest digest = compute_breaker_digest(zone);
@@ -351,6 +359,16 @@ void WindowTracker::on_gap(Tick previous_tick, Tick tick, const TerminalRecord& 
 
 [[gnu::noinline]] std::optional<Window> WindowTracker::on_trip(const Window& window, Tick tick,
                                                                const RecordSummary& summary, Timestamp received_at) {
+  // A standby that could not rule out another window learns from the records which one the holder has commanded.
+  const bool is_executed = is_branch_zone(zone_) && horizon_.get_leader_term_start() == kNever &&
+                           reports_trip(summary.get_records(), tick, window);
+  const bool is_retry = is_executed && window.start == last_trip_start_ && window.start > last_decided_start_ &&
+                        candidate_ && !has_candidate_ended() && !follows_reclose(tick);
+  if (is_retry && !find_refusal_reason(window, tick, summary.get_records(), received_at, true)) {
+    candidate_.reset();
+    last_decided_start_ = window.start;
+    return window;
+  }
   if (window.start <= last_trip_start_) {
     // After a very short dead time, the rule still gives the previous window.
     if (follows_reclose(tick)) {
@@ -366,7 +384,8 @@ void WindowTracker::on_gap(Tick previous_tick, Tick tick, const TerminalRecord& 
     candidate_.reset();
   }
   const ZoneRecords records = summary.get_records();
-  const std::optional<RefusalReason> refusal_reason = find_refusal_reason(window, tick, records, received_at);
+  const std::optional<RefusalReason> refusal_reason =
+      find_refusal_reason(window, tick, records, received_at, is_executed);
   last_omitted_breakers_ = records.front()->omitted_breakers;
   if (!refusal_reason) {
     // The candidate of an earlier disturbance may overlap this fault, so it must not become final before the trip.
@@ -390,7 +409,7 @@ void WindowTracker::on_gap(Tick previous_tick, Tick tick, const TerminalRecord& 
 }
 
 std::optional<RefusalReason> WindowTracker::find_refusal_reason(const Window& window, Tick tick, ZoneRecords records,
-                                                                Timestamp received_at) const {
+                                                                Timestamp received_at, bool is_executed) const {
   if (window.start < started_at_) {
     return RefusalReason::before_start;
   }
@@ -408,8 +427,9 @@ std::optional<RefusalReason> WindowTracker::find_refusal_reason(const Window& wi
   }
   // A breaker-failure window starts when a timer of its substation expires, so one failure has no second window.
   const bool may_conflict =
-      window.stage == 1 && (tick <= fault_free_tick_ || may_be_decided(inception_bound, window, records) ||
-                            may_be_refused(inception_bound, received_at + timing_.command_deadline));
+      window.stage == 1 &&
+      (tick <= fault_free_tick_ || (!is_executed && may_be_decided(inception_bound, window, records)) ||
+       may_be_refused(inception_bound, received_at + timing_.command_deadline));
   if (may_conflict || received_at >= get_window_close_time(window, zone_.settings, timing_)) {
     return RefusalReason::window_closed;
   }

@@ -143,8 +143,9 @@ class WindowTracker {
   void on_answer(Tick tick, bool may_be_cleared, Timestamp received_at);
   /// Cancels the candidate up to `tick`, unless its fault may have ended before that.
   void answer_candidate(Tick tick, bool may_be_cleared, Timestamp received_at);
+  /// `is_executed`: a terminal has tripped `window`, so no master has commanded another.
   std::optional<RefusalReason> find_refusal_reason(const Window& window, Tick tick, ZoneRecords records,
-                                                   Timestamp received_at) const;
+                                                   Timestamp received_at, bool is_executed) const;
   /// Returns whether any node may make a refusal final before `deadline` of a fault that was absent at
   /// `inception_bound`.
   bool may_be_refused(Tick inception_bound, Timestamp deadline) const;

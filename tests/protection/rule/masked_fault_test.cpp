@@ -156,6 +156,23 @@ TEST_F(DecisionEngineTest, StandbyGivesNoSecondWindowToAFaultWhoseFirstTicksItLo
   EXPECT_THAT(decisions, IsEmpty());
 }
 
+TEST_F(DecisionEngineTest, StandbyDecidesAnUnmaskedFaultOnceATerminalHasExecutedItsWindow) {
+  leader_term_start = kNever;
+  run_engine(10ms);
+  apply_masked_fault();
+  run_engine(60ms);
+  model.advance_time(16ms);
+  run_engine(124ms);
+  model.state.external_fault_pu = {};
+  const Window window = LineModel(model).collect_trips(kLineZone, 30ms).at(0);
+  run_engine(30ms);
+  ASSERT_THAT(decisions, IsEmpty());
+  model.get_monitor(0).on_trip(TerminalId{0}, window, model.get_next_tick(), 1);
+  run_engine(80ms);
+  EXPECT_THAT(decisions, ElementsAre(window));
+  EXPECT_FALSE(has_refusal(kLineZone, window.start));
+}
+
 /// The parameter is the number of lost ticks, of 16, that arrive late.
 class FilledGapTest : public DecisionEngineTest, public testing::WithParamInterface<std::size_t> {};
 
