@@ -37,7 +37,7 @@ void SubstationAuthority::on_message(const Envelope& envelope, const AuthorityMe
   } else if (const auto* peer_grant = std::get_if<PeerGrant>(&message)) {
     if (!is_superseded(*peer_grant, current_epoch_)) {
       peer_leases_[1 - get_master_index(area_, envelope.sender)].accept_grant(area_, envelope, *peer_grant);
-      adopt_granted_epoch(now);
+      review_grants(now);
     }
   } else if (has_witness(voter_.get_lease().witnesses, self_)) {
     if (const auto* bid = std::get_if<Bid>(&message)) {
@@ -61,7 +61,7 @@ void SubstationAuthority::on_timer(Timestamp now, Timestamp drained_until, bool 
     on_grant(self_, witness_.make_substation_grant(), now);
   }
   if (now >= next_grant_start_) {
-    adopt_granted_epoch(now);
+    review_grants(now);
   }
 }
 
@@ -171,8 +171,7 @@ void SubstationAuthority::on_grant(NodeId witness, const Grant& grant, Timestamp
   if (has_witness(voter_.get_lease().witnesses, witness) && grant.epoch >= current_epoch_ &&
       !is_from_future(grant.epoch, area_, now + epoch_lead_) && voter_.are_valid_members(grant.witnesses.members)) {
     tallies_[get_master_index(grant.epoch)].add_grant(witness, grant);
-    planned_epoch_ = grant.cause == HandoverCause::planned ? grant.epoch : planned_epoch_;
-    adopt_granted_epoch(now);
+    review_grants(now);
   }
 }
 
@@ -186,15 +185,15 @@ void SubstationAuthority::resume_at(Timestamp now) {
   voting_from_ = now + kWitnessLeaseLength + 2 * error_bound_;
 }
 
-void SubstationAuthority::adopt_granted_epoch(Timestamp now) {
+void SubstationAuthority::review_grants(Timestamp now) {
   next_grant_start_ = kNever;
   for (const GrantTally& tally : tallies_) {
-    if (const std::optional<Epoch> epoch = find_granted_epoch(tally, now); epoch && *epoch != planned_epoch_) {
+    // Without an epoch, this substation would accept a command of any past one whose proof is still valid.
+    if (const std::optional<Epoch> epoch = find_granted_epoch(tally, now); epoch && current_epoch_ == Epoch{}) {
       adopt_epoch(*epoch);
     }
     next_grant_start_ = std::min(next_grant_start_, tally.find_next_start(now, error_bound_));
   }
-  // A peer grant alone changes no epoch, so that the granter's commands in flight stay valid.
   for (const PeerLease& lease : peer_leases_) {
     if (const Timestamp start = lease.from + error_bound_; start > now) {
       next_grant_start_ = std::min(next_grant_start_, start);

@@ -48,7 +48,8 @@ class SubstationAuthority {
   void on_membership_proposal(const Envelope& envelope, const MembershipProposal& membership_proposal, Timestamp now);
   void on_grant(NodeId witness, const Grant& grant, Timestamp now);
   void resume_at(Timestamp now);
-  void adopt_granted_epoch(Timestamp now);
+  /// Adopts the first epoch, and schedules a timer for the start of a grant, which may release a staged decision.
+  void review_grants(Timestamp now);
   std::optional<Epoch> find_granted_epoch(const GrantTally& tally, Timestamp now) const;
   bool is_authentic(Epoch epoch, const TaggedGrant& grant) const;
 
@@ -60,6 +61,7 @@ class SubstationAuthority {
   Witness witness_;
   /// Of this substation's clock.
   Duration error_bound_ = area_.authority.clock_error_bound;
+  /// Grants alone set only the first, so that a previous holder's commands in flight stay valid; see spec/adoption.pml.
   Epoch current_epoch_{};
   /// Unlike `current_epoch_`, it is never discarded.
   Epoch highest_epoch_{};
@@ -67,9 +69,6 @@ class SubstationAuthority {
   /// The masters' EpochLead, and when one of them last stated it.
   Duration epoch_lead_{};
   Timestamp lead_confirmed_at_;
-  /// The epoch of the latest planned handover. Grants alone do not make it current, because the previous holder's last
-  /// commands may still be on a detour.
-  Epoch planned_epoch_{};
   bool is_clock_good_ = true;
   /// The leases that this substation issued before its restart or clock fault have ended by this time.
   Timestamp voting_from_;

@@ -170,13 +170,15 @@ TEST_F(FaultySubstation, ThatReportsAHolderDoesNotPreventTheReplacementWithoutAP
 
 class ForeignGrants : public AreaFixture {
  protected:
-  /// Gives the target a grant of `epoch` from each of `senders`, which name `members` as the witnesses.
+  /// Gives the target a grant of `epoch` from each of `senders`, which name `members` as the witnesses. Returns the
+  /// target's epoch once it has tried to release a decision of `epoch`.
   Epoch deliver_grants(Epoch epoch, const WitnessList& senders, const WitnessList& members) {
     const Timestamp now = area.get_time();
     const Grant grant{.witnesses = {.members = members}, .epoch = epoch, .from = now - 1ms, .until = now + 1ms};
     for (const NodeId sender : senders) {
       area.get_substation(kTarget).on_message({sender, now, now}, grant, now);
     }
+    area.get_substation(kTarget).adopt_held_epoch(epoch, now);
     return area.get_substation(kTarget).get_current_epoch();
   }
 

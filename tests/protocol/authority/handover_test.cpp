@@ -349,6 +349,21 @@ TEST_F(Handover, PlannedEpochIsAdoptedOnlyOnceItsHolderUsesIt) {
   EXPECT_EQ(target.get_current_epoch(), get_last_start().epoch);
 }
 
+TEST_F(Handover, GrantsAloneLeaveTheFailedHoldersCommandsValid) {
+  const Epoch old_epoch = get_last_start().epoch;
+  const Timestamp issued_at = area.get_time();
+  area.set_paths({kSecondary}, {kTarget}, kCutPath);
+  area.kill_node(kPrimary);
+  area.run_for(22ms);
+  ASSERT_EQ(area.find_holder(), kSecondary);
+  const Epoch new_epoch = get_last_start().epoch;
+  SubstationAuthority& target = area.get_substation(kTarget);
+  ASSERT_TRUE(target.is_epoch_held(new_epoch, area.get_time()));
+  EXPECT_TRUE(target.verify_proof(old_epoch, {}, issued_at, area.get_time()));
+  ASSERT_TRUE(target.adopt_held_epoch(new_epoch, area.get_time()));
+  EXPECT_FALSE(target.verify_proof(old_epoch, {}, issued_at, area.get_time()));
+}
+
 TEST_F(Handover, PlannedHandoverToAPeerThatCrashesIsReverted) {
   area.kill_node(kSecondary);
   ASSERT_TRUE(area.get_master(kPrimary).request_handover(area.get_time()));
