@@ -13,9 +13,6 @@ constexpr int kBidsPerRequestedTimeout = 6;
 /// A small tail is jitter, which is bounded. Stalls and queues are often over twice as long as their tail.
 Duration compute_timeout(Duration tail) { return std::max(2 * tail, 3 * tail - kNoisyTail); }
 
-/// The inverse of compute_timeout().
-Duration compute_tail(Duration timeout) { return std::min(timeout / 2, (timeout + kNoisyTail) / 3); }
-
 }  // namespace
 
 void MasterAuthority::record_round_trip(Timestamp received_at) {
@@ -36,10 +33,8 @@ void MasterAuthority::record_stall(Timestamp now) {
 }
 
 void MasterAuthority::review_lease(Timestamp now) {
-  // A larger tail gives no longer lease, and would only take longer to decay.
-  const Duration max_tail = compute_tail(get_max_grant_length(area_));
-  round_trip_tail_.apply_decay(now, max_tail);
-  stall_tail_.apply_decay(now, max_tail);
+  round_trip_tail_.expire_tail(now);
+  stall_tail_.expire_tail(now);
   // After a crash, the witnesses' grants must end before the watchdog's does.
   const Duration max_timeout = get_max_grant_length(area_) - kMarginAboveTimeout - compute_quorum_round_trip();
   requested_timeout_ = std::max(std::min(compute_timeout(get_delay_tail()), max_timeout), Duration{});
@@ -61,7 +56,7 @@ Duration MasterAuthority::get_stall_threshold() const {
   const AuthoritySettings& settings = area_.authority;
   const Duration threshold = std::max(settings.grant_margin, settings.failure_timeout);
   if (!is_deciding_) {
-    return std::max(threshold, compute_timeout(stall_tail_.get_tail()));
+    return std::max(threshold, std::min(compute_timeout(stall_tail_.get_tail()), get_max_grant_length(area_)));
   }
   // The deadline of a nearer peer's decision is already running. That of a slower peer starts later.
   const Duration timeout = std::max(settings.failure_timeout, settings.grant_margin - kMarginAboveTimeout);

@@ -80,7 +80,7 @@ TEST_F(DelaySpike, OneSpikeOfAnyHeightAndLengthLeavesTheLeaseShort) {
   EXPECT_TRUE(run_crash());
 }
 
-TEST_F(DelaySpike, LongStallsLengthenTheLeaseForUnderThreeMinutes) {
+TEST_F(DelaySpike, LongStallsLengthenTheLeaseForUnderTenSeconds) {
   for (int round = 0; round < 5; ++round) {
     area.pause_node(kSecondary, 150ms);
     area.run_for(250ms);
@@ -89,7 +89,7 @@ TEST_F(DelaySpike, LongStallsLengthenTheLeaseForUnderThreeMinutes) {
   ASSERT_TRUE(area.get_master(kPrimary).request_handover(area.get_time()));
   area.run_for(1s);
   ASSERT_FALSE(get_lease().is_host_loss_on_time);
-  area.run_for(170s);
+  area.run_for(7s);
   EXPECT_TRUE(get_lease().is_host_loss_on_time);
   EXPECT_TRUE(run_crash());
 }
@@ -104,7 +104,7 @@ TEST_F(DelaySpike, StatusPredictsWhetherAHostLossIsOnTime) {
   EXPECT_FALSE(run_crash());
   area.run_for(100ms);
   area.restart_node(holder);
-  area.run_for(110s);
+  area.run_for(9s);
   EXPECT_TRUE(get_lease().is_host_loss_on_time);
   EXPECT_TRUE(run_crash());
 }

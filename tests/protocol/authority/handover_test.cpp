@@ -117,6 +117,19 @@ TEST_F(Handover, JitterCausesNoHandoverDuringDecisions) {
   }
 }
 
+TEST(JitterOnset, CausesNoHandoverAfter200MsWithAnySeed) {
+  for (std::uint64_t seed = 2; seed <= 7; ++seed) {
+    TestArea area(12, 3ms, seed);
+    area.run_for(1s);
+    area.set_paths(area.get_nodes(), area.get_nodes(), {3ms, 1ms});
+    area.run_for(200ms);
+    for (int index = 0; index < 20; ++index) {
+      EXPECT_TRUE(area.run_decision(11));
+    }
+    EXPECT_EQ(area.get_epoch_starts().size(), 1) << "seed " << seed;
+  }
+}
+
 TEST_F(Handover, WitnessAnswersEverySecondBidUnlessItsMarginHasShrunk) {
   const auto count_answers = [&] {
     int answer_count = 0;

@@ -42,15 +42,28 @@ TEST_F(TailEstimatorTest, CountsASpikeOnceAmidJitter) {
   EXPECT_EQ(estimator.get_tail(), 0ms);
 }
 
-TEST_F(TailEstimatorTest, HalvesInEachMinuteAndSurvivesAClockStep) {
-  estimator.apply_decay(now);
-  add_samples({8ms, 8ms, 8ms, 8ms}, 100ms);
-  for (int second = 0; second < 120; ++second) {
-    estimator.apply_decay(now += 1s);
+TEST_F(TailEstimatorTest, FollowsJitterSoonerThanSpikes) {
+  add_samples({1ms, 1ms, 1ms, 1ms}, 21ms);
+  EXPECT_EQ(estimator.get_tail(), 1ms);
+  add_samples({6ms, 6ms, 6ms, 6ms, 6ms}, 15ms);
+  EXPECT_EQ(estimator.get_tail(), 1ms);
+}
+
+TEST_F(TailEstimatorTest, LastsForFourToEightSecondsAlsoAcrossAClockStep) {
+  const auto run_for = [&](Duration duration) {
+    for (const Timestamp end = now + duration; now < end;) {
+      estimator.expire_tail(now += 100ms);
+    }
+  };
+  for (const Duration step : {0h, -1h, 1h}) {
+    estimator.expire_tail(now += 4s);
+    add_samples({8ms, 8ms, 8ms, 8ms}, 100ms);
+    run_for(3900ms);
+    EXPECT_EQ(estimator.get_tail(), 8ms);
+    now += step;
+    run_for(4200ms);
+    EXPECT_EQ(estimator.get_tail(), 0ms);
   }
-  estimator.apply_decay(now -= 1h);
-  estimator.apply_decay(now += 2h);
-  EXPECT_NEAR(to_milliseconds(estimator.get_tail()), 2, 0.05);
 }
 
 TEST(RequestedTimeout, NeverShortensAConfiguredValue) {
