@@ -142,6 +142,8 @@ class MasterAuthority {
   /// Grows with the requested timeout, up to the idle interval.
   Duration get_bid_interval() const;
   Duration compute_quorum_round_trip() const;
+  /// Returns whether grants with this failure timeout end in time for the peer's decision.
+  bool is_handover_timely(Duration timeout) const;
   /// See WatchdogPage::set_stall_threshold().
   Duration get_stall_threshold() const;
   LeaseStatus get_lease_status(Timestamp now) const;

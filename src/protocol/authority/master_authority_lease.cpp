@@ -37,7 +37,10 @@ void MasterAuthority::review_lease(Timestamp now) {
   stall_tail_.expire_tail(now);
   // After a crash, the witnesses' grants must end before the watchdog's does.
   const Duration max_timeout = get_max_grant_length(area_) - kMarginAboveTimeout - compute_quorum_round_trip();
-  requested_timeout_ = std::max(std::min(compute_timeout(get_delay_tail()), max_timeout), Duration{});
+  const Duration timeout = compute_timeout(get_delay_tail());
+  // Once a host loss is late anyway, a lease below the longest only lapses more often.
+  const bool needs_longest_lease = get_delay_tail() > kNoisyTail && !is_handover_timely(timeout);
+  requested_timeout_ = std::max(needs_longest_lease ? max_timeout : std::min(timeout, max_timeout), Duration{});
   // The next bid's claim must cover the bid interval, which may have grown.
   renew_watchdog_lease(now, is_area_disturbed_);
 }
@@ -50,6 +53,11 @@ Duration MasterAuthority::get_bid_interval() const {
 Duration MasterAuthority::compute_quorum_round_trip() const {
   return -2 * compute_quorum_value(membership_.get_witnesses(),
                                    [&](NodeId witness) { return -witness_links_.get_delay(witness); });
+}
+
+bool MasterAuthority::is_handover_timely(Duration timeout) const {
+  return compute_quorum_round_trip() + timeout + get_release_allowance(area_.authority) <=
+         area_.timing.command_deadline;
 }
 
 Duration MasterAuthority::get_stall_threshold() const {
@@ -66,9 +74,7 @@ Duration MasterAuthority::get_stall_threshold() const {
 LeaseStatus MasterAuthority::get_lease_status(Timestamp now) const {
   const AuthoritySettings& settings = area_.authority;
   const Duration timeout = get_failure_timeout(settings, requested_timeout_);
-  const Duration handover_time = compute_quorum_round_trip() + timeout + get_release_allowance(settings);
-  return {get_grant_margin(settings, requested_timeout_), timeout,
-          is_peer_healthy(now) && handover_time <= area_.timing.command_deadline};
+  return {get_grant_margin(settings, requested_timeout_), timeout, is_peer_healthy(now) && is_handover_timely(timeout)};
 }
 
 }  // namespace wabp

@@ -109,6 +109,19 @@ TEST_F(DelaySpike, StatusPredictsWhetherAHostLossIsOnTime) {
   EXPECT_TRUE(run_crash());
 }
 
+TEST_F(DelaySpike, LeaseThatIsTooLongForAHostLossOutlastsLargerSpikes) {
+  for (int index = 0; index < 5; ++index) {
+    set_grant_delay(kNormalPath.delay + 5ms);
+    area.run_for(7ms);
+    set_grant_delay(kNormalPath.delay);
+    area.run_for(150ms);
+  }
+  ASSERT_FALSE(get_lease().is_host_loss_on_time);
+  area.set_paths(witnesses, {kPrimary, kSecondary}, kCutPath);
+  area.drops_peer_grant_requests = true;
+  EXPECT_EQ(measure_vacancy(22ms), Duration{});
+}
+
 TEST_F(DelaySpike, StallsOfBothMastersStopCausingLapses) {
   const auto stall_masters = [&] {
     Duration vacancy{};
