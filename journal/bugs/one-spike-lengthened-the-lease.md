@@ -9,6 +9,6 @@
 **Fix.** A rise of over half an episode does not count: no lease outlasts it. The decay starts from at most the tail that gives the longest lease.
 Stretching the episode to twice its peak was the alternative, but that would also have merged real repeated stalls.
 
-**Result.** The lease is 8.7 ms instead of 30 at 130 s after the stalls. Only the lease's length changes, which `spec/grants.pml` already lets vary in each round.
+**Result.** The lease was 8.7 ms instead of 30 at 130 s after the stalls. The estimate has since become [the largest of the last 8 s](../speculative-handover.md#the-estimator-kept), which needs no cap. Only the lease's length changes, which `spec/grants.pml` already lets vary in each round.
 
-**Tests.** `DelaySpike.{OneSpikeOfAnyHeightAndLengthLeavesTheLeaseShort, LongStallsLengthenTheLeaseForUnderThreeMinutes}`.
+**Tests.** `DelaySpike.{OneSpikeOfAnyHeightAndLengthLeavesTheLeaseShort, LongStallsLengthenTheLeaseForUnderTenSeconds}`.
