@@ -1,5 +1,6 @@
 #include "operations/events/master_event_log.hpp"
 #include "operations/simulated_history/simulated_history.hpp"
+#include "support/expected_failure.hpp"
 
 namespace wabp {
 namespace {
@@ -157,6 +158,23 @@ TEST(SupersededRefusal, StandsIfThePeerWasDown) {
       "local_clear_ms = 60}, {at_ms = 800, action = 'cut', target = 'terminal:f'}"));
   EXPECT_THAT(list_outcomes(history.list_fault_rows()),
               testing::AllOf(testing::Not(IsEmpty()), testing::Each("refused")));
+}
+
+TEST(SupersededRefusal, IsOmittedIfThePeerDiesJustAfterItsWindow) {
+  const auto count_healthy_refusals = [](int kill_time_ms) {
+    const SimulatedHistory history(format_scenario(fmt::format(
+        "{{at_ms = 1000, action = 'fault', name = 'f', type = 'abc'}}, {{at_ms = 950, action = 'cut', target = "
+        "'terminal:f', peer = 'area0-standby', duration_ms = 200}}, {{at_ms = {}, action = 'kill', target = "
+        "'area0-primary'}}",
+        kill_time_ms)));
+    EXPECT_THAT(history.get_report().violations, IsEmpty());
+    EXPECT_EQ(list_outcomes(history.list_fault_rows()).at(0), "on_time");
+    return history.get_report().healthy_refusal_count;
+  };
+  EXPECT_EQ(count_healthy_refusals(2800), 0);
+  // See journal/bugs/healthy-zones-read-refused.md.
+  EXPECT_THAT(count_healthy_refusals(1300),
+              has_known_bug("a master dies before it has logged its coverage", 0U, testing::Gt(0U)));
 }
 
 TEST(SupersededRefusal, IsUnconfirmedUntilThePeerCanHaveLoggedItsCoverage) {
