@@ -26,9 +26,22 @@ FailureInitiator::FailureInitiator(StationServices& station, const std::vector<L
                                    const OrderReceiver& order_receiver)
     : station_(station), order_receiver_(order_receiver) {
   for (const LocalZone& zone : zones) {
+    if (zone.config->kind == ZoneKind::breaker_failure || zone.config->kind == ZoneKind::dead_station) {
+      continue;
+    }
     for (std::size_t index = 0; index < zone.terminal_indices.size(); ++index) {
-      if (zone.terminal_indices[index] && zone.config->kind != ZoneKind::breaker_failure) {
+      if (zone.terminal_indices[index]) {
         members_.push_back({&zone, index, *zone.terminal_indices[index]});
+      }
+    }
+    for (const ZoneTerminal& breaker : zone.config->breakers) {
+      const auto has_breaker = [&](const Member& member) {
+        return member.zone == &zone &&
+               station.config.terminals[member.terminal_index].get_breaker() == breaker.terminal;
+      };
+      if (const std::size_t index = find_terminal_index(station.config, breaker.terminal);
+          index < station.config.terminals.size() && std::ranges::none_of(members_, has_breaker)) {
+        members_.push_back({&zone, std::nullopt, index});
       }
     }
   }
@@ -159,12 +172,20 @@ void FailureInitiator::prove_fault(const Member& member, Initiation& initiation,
   }
 }
 
+bool FailureInitiator::is_breaker_closed(const Member& member, const Evidence& evidence) const {
+  if (member.record_index) {
+    return evidence.records[*member.record_index].record.has_flag(TerminalFlag::breaker_closed);
+  }
+  const std::span<const TerminalRecord> records = station_.history.find_records(evidence.tick);
+  return !records.empty() && records[member.terminal_index].has_flag(TerminalFlag::breaker_closed);
+}
+
 std::optional<FailureInitiator::ProvenFault> FailureInitiator::make_fault(const Member& member, const Window& window,
                                                                           const Evidence& evidence,
                                                                           std::span<const TerminalId> breakers) const {
   const ZoneConfig& zone = *member.zone->config;
   if (std::ranges::count(breakers, station_.config.terminals[member.terminal_index].get_breaker()) == 0 ||
-      !evidence.records[member.record_index].record.has_flag(TerminalFlag::breaker_closed)) {
+      !is_breaker_closed(member, evidence)) {
     return std::nullopt;
   }
   return ProvenFault{window, evidence.tick, find_faulted_phases(zone, evidence),

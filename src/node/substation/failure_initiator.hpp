@@ -48,8 +48,9 @@ class FailureInitiator {
   /// A breaker of a line, transformer or bus zone.
   struct Member {
     const LocalZone* zone = nullptr;
-    /// In ZoneConfig::terminals and SubstationConfig::terminals.
-    std::size_t record_index = 0;
+    /// In ZoneConfig::terminals. The coupler of a double busbar is only in ZoneConfig::breakers.
+    std::optional<std::size_t> record_index;
+    /// In SubstationConfig::terminals.
     std::size_t terminal_index = 0;
     /// Oldest first. Each unfinished one needs an input of its own for its second edge, or is the shadow trip.
     StaticVector<Initiation, TripInputs::kMaxCount + 2> initiations{};
@@ -69,7 +70,8 @@ class FailureInitiator {
   void prove_fault(const Member& member, Initiation& initiation, Tick tick);
   /// Returns false unless `evidence_` now has every record of `zone` at `tick`.
   bool collect_evidence(const LocalZone& zone, Tick tick);
-  /// Returns nullopt unless `breakers` has the member's, and that reads closed in `evidence`.
+  bool is_breaker_closed(const Member& member, const Evidence& evidence) const;
+  /// Returns nullopt unless `breakers` has the member's, and that reads closed at the tick of `evidence`.
   std::optional<ProvenFault> make_fault(const Member& member, const Window& window, const Evidence& evidence,
                                         std::span<const TerminalId> breakers) const;
   /// Returns whether the member's breaker also bounds a line that is not proven to have been healthy at `trip`.

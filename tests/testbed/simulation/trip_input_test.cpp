@@ -233,6 +233,40 @@ event = [{action = 'fault', at_ms = 2926, local_clear_ms = 114, resistance_ohm =
   EXPECT_EQ(report.faults.at(1).outcome, FaultOutcome::cleared_by_main);
 }
 
+/// Main protection trips a busbar of the double-busbar example, and its coupler does not open.
+SimulatedRun simulate_stuck_coupler(int delay_ms, const std::string& events = "") {
+  const Scenario scenario = parse_scenario(
+      fmt::format("duration_ms = 1300\ngrid.case = '{}'\nprotection.trip_delay_ms = {}\n"
+                  "event = [{{at_ms = 500, action = 'fault', element = 'bus', element_name = 'BEL400B', type = 'ag', "
+                  "local_clear_ms = 70, stuck_breaker_name = 'BC'}}, {}]",
+                  get_station_example_path("double-busbar").string(), delay_ms, events),
+      "stuck_coupler.toml");
+  SimulatedRun run{.record = simulate_scenario(scenario, make_plan(scenario)).record};
+  run.report = check_run(run.record);
+  EXPECT_THAT(format_violations(run.report), IsEmpty());
+  EXPECT_THAT(run.report.invalid_reasons, IsEmpty());
+  return run;
+}
+
+TEST(StuckCoupler, TripInputsStartTheFailureTimer) {
+  const SimulatedRun run = simulate_stuck_coupler(256);
+  EXPECT_EQ(run.report.faults.at(0).later_stages.at(0).outcome, FaultOutcome::on_time);
+  const FaultPeriod& period = run.record.grid.faults.at(0).periods.at(0);
+  // The relay's 20 ms, the timeout, the two paths and the breaker.
+  EXPECT_THAT(to_milliseconds(period.until.value() - period.from),
+              testing::AllOf(testing::Gt(20 + 120 + 33), testing::Lt(20 + 120 + 20 + 50)));
+}
+
+TEST(StuckCoupler, HasAnInhibitedStageInShadowMode) {
+  const std::string order = "{at_ms = 0, action = 'shadow_on'},";
+  const std::string lost_input = "{at_ms = 0, action = 'instrument_failure', kind = 'trip_input_lost', target = 'BC'}";
+  for (const auto& [delay_ms, events] : {std::pair(0, order), {100, order}, {0, order + lost_input}}) {
+    const SimulatedRun run = simulate_stuck_coupler(delay_ms, events);
+    EXPECT_EQ(run.report.faults.at(0).later_stages.at(0).inhibition, Verdict::shadow) << delay_ms << events;
+    EXPECT_EQ(run.count_remote_trips(), 0) << delay_ms << events;
+  }
+}
+
 /// Two lines of the breaker-and-a-half example share the breaker CB02.
 Report simulate_shared_breaker(const std::string& first_keys, const std::string& second_keys) {
   const Scenario scenario = parse_scenario(
