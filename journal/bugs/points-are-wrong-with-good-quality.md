@@ -2,11 +2,10 @@
 
 **Found by** independent testers (models), with an IEC 60870-5-104 client on real processes.
 
-**Open.**
+**Open,** but for [lockouts and alarms of a substation that is cut off](unknown-lockout-read-as-reset.md).
 
 | Symptom | Cause | Test (expected failure) |
 |---|---|---|
-| `zone_locked_out` and the `alarm_*` points go off when their substation is cut off | The status omits an unreachable substation's conditions, and all points share one validity | `outstation.PointQuality.LockoutDoesNotEndWhenItsSubstationIsCutOff`, `SubstationsAlarmDoesNotEndWhenItIsCutOff` |
 | A block turns `zone_in_shadow_mode` off | Both points derive from one `inhibition`, in which a block hides shadow mode | `outstation.PointQuality.BlockDoesNotEndShadowMode` |
 | One zone's shadow mode raises `operator_block` | The order table raises that alarm for each order below an area's | `area.MisleadingStatus.ShadowModeOfOneZoneRaisesTheAlarmOfShadowMode` |
 | A resumed holder sends `area_unprotected` while its peer protects | The pause uses up the tolerance for a sample without a holder | `outstation.PointQuality.FirstSampleAfterAPauseDoesNotReportTheAreaUnprotected` |

@@ -12,7 +12,9 @@ enum class CoreCondition : std::uint8_t {
   first_core_failed,
   second_core_failed,
   locked_out,
-  trip_input_failed
+  trip_input_failed,
+  /// Only the first terminal has it. The substation has just started, so any breaker may have a lockout.
+  lockouts_unknown
 };
 
 /// The conditions of the CT cores and breakers of the terminals of list_reported_terminals(). Normally empty.
@@ -20,7 +22,7 @@ struct CoreReport {
   /// For each CoreCondition in turn, one bit for each terminal. Trailing zero bytes are omitted.
   StaticVector<std::uint8_t, 255> bytes;
 
-  /// Has no effect past the capacity, which holds every condition of 408 terminals.
+  /// Has no effect past the capacity, which holds every condition of 407 terminals.
   void add_condition(CoreCondition condition, std::size_t terminal_index, std::size_t terminal_count);
   bool has_condition(CoreCondition condition, std::size_t terminal_index, std::size_t terminal_count) const;
 };

@@ -32,7 +32,9 @@ SubstationLinks::SubstationLinks(const MasterConfig& config, MessageSender& send
   for (const auto* substations : {&config.area.substations, &config.area.tie_substations}) {
     for (const NodeId substation : *substations) {
       indices_.emplace(substation, links_.size());
-      links_.push_back({.substation = substation});
+      links_.push_back(
+          {.substation = substation,
+           .reported_terminal_count = list_reported_terminals(config.zones, config.area.id, substation).size()});
     }
   }
   for (const ZoneConfig& zone : config.zones) {
@@ -127,7 +129,15 @@ void SubstationLinks::on_heartbeat(std::size_t index, const SubstationHeartbeat&
   link.heartbeat_expiry = clock_monitor_.get_monotonic_time() + kReachabilityTimeout;
   link.is_master_heard = heartbeat.inbound_delay.has_value();
   link.alarms = heartbeat.alarms;
-  link.cores = heartbeat.cores;
+  const CoreReport previous_cores = std::exchange(link.cores, heartbeat.cores);
+  // A lockout stands until the substation knows that it has ended. A mismatch numbers the terminals differently.
+  if (link.has_unknown_lockouts() && !link.has_config_mismatch) {
+    for (std::size_t terminal_index = 0; terminal_index < link.reported_terminal_count; ++terminal_index) {
+      if (previous_cores.has_condition(CoreCondition::locked_out, terminal_index, link.reported_terminal_count)) {
+        link.cores.add_condition(CoreCondition::locked_out, terminal_index, link.reported_terminal_count);
+      }
+    }
+  }
   link.key_ring_digest = heartbeat.key_ring_digest;
   link.unshared_quiet_interval = heartbeat.unshared_quiet_interval;
   link.duplicate_master = heartbeat.duplicate_master;
@@ -233,6 +243,7 @@ void SubstationLinks::fill_status(std::vector<SubstationLinkStatus>& statuses, T
                        .has_small_path_mtu = link.has_small_path_mtu,
                        .alarms = link.alarms,
                        .cores = link.cores,
+                       .has_unknown_lockouts = link.has_unknown_lockouts(),
                        .key_ring_digest = link.key_ring_digest,
                        .duplicate_master = link.duplicate_master,
                        .path_delay = clock_monitor_.get_inbound_delay(index)};

@@ -83,6 +83,9 @@ class SubstationLinks {
  private:
   struct Link {
     Tick get_measured_until() const { return last_tick > last_unmeasured_tick ? last_tick : previous_measured_tick; }
+    bool has_unknown_lockouts() const {
+      return cores.has_condition(CoreCondition::lockouts_unknown, 0, reported_terminal_count);
+    }
     void start_frame_run(Tick tick) {
       first_tick = last_tick = measured_from = tick;
       last_unmeasured_tick = previous_measured_tick = {};
@@ -122,6 +125,8 @@ class SubstationLinks {
     bool is_master_heard = false;
     AlarmSet alarms;
     CoreReport cores;
+    /// The size of list_reported_terminals().
+    std::size_t reported_terminal_count = 0;
     std::uint32_t key_ring_digest = 0;
     std::optional<NodeId> duplicate_master;
     bool has_small_path_mtu = false;

@@ -52,6 +52,9 @@ bool CoreReporter::has_failed_core(const StationMonitor& monitor) const {
 CoreReport CoreReporter::make_report(std::size_t area_index, const StationServices& station) const {
   const std::vector<std::size_t>& indices = reported_indices_[area_index];
   CoreReport report;
+  if (station.breaker_driver.has_lockout_output() && station.lockouts.has_unknown_state() && !indices.empty()) {
+    report.add_condition(CoreCondition::lockouts_unknown, 0, indices.size());
+  }
   for (std::size_t report_index = 0; report_index < indices.size(); ++report_index) {
     const std::size_t index = indices[report_index];
     if (station.breaker_driver.has_lockout_output() &&

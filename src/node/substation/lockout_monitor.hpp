@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <span>
 #include <vector>
 
@@ -27,6 +28,7 @@ class LockoutMonitor {
 
   /// Returns false until the breakers' states are known.
   bool is_locked_out(TerminalId breaker) const;
+  bool has_unknown_state() const { return startup_duration_ && !std::ranges::all_of(breakers_, &Breaker::is_restored); }
 
   /// Returns no state until then either.
   std::vector<LockoutState> make_snapshot() const;

@@ -38,6 +38,7 @@ void EventPublisher::update_state(const MasterStatus& status, Duration now) {
   holder_seen_at_ = summary["holder"].is_null() ? holder_seen_at_ : now;
   if (!summary["holder"].is_null() || now - holder_seen_at_ > kHandoverTolerance) {
     update_.on_addresses = list_on_addresses(catalog_, status, summary);
+    update_.unknown_addresses = list_unknown_addresses(catalog_, status);
   }
 }
 

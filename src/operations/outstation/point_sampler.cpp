@@ -78,6 +78,27 @@ std::vector<PointAddress> list_on_addresses(const AreaCatalog& catalog, const Ma
   return addresses;
 }
 
+std::vector<PointAddress> list_unknown_addresses(const AreaCatalog& catalog, const MasterStatus& status) {
+  std::set<NodeId> unknown_substations;
+  AlarmSet last_alarms;
+  for (const SubstationLinkStatus& link : status.substations) {
+    if (!link.is_reachable || link.has_config_mismatch || link.has_unknown_lockouts) {
+      unknown_substations.insert(link.substation);
+    }
+    if (!link.is_reachable) {
+      last_alarms.bits |= get_substation_alarms({.is_reachable = true, .alarms = link.alarms}, {}).bits;
+    }
+  }
+  AddressList addresses;
+  for_each_enumerator<Alarm>([&](Alarm alarm) { addresses.add_if(get_address(alarm), last_alarms.contains(alarm)); });
+  const auto is_unknown = [&](const ZoneTerminal& breaker) { return unknown_substations.contains(breaker.substation); };
+  for (const ZoneConfig& zone : catalog.get_master().zones) {
+    addresses.add_if(get_address(zone.id, ZoneSignal::zone_locked_out), std::ranges::any_of(zone.breakers, is_unknown));
+  }
+  std::ranges::sort(addresses);
+  return addresses;
+}
+
 std::optional<PointAddress> find_pulse_address(const FaultEvent& event) {
   const ZoneSignal signal = get_pulse_signal(event.summary["outcome"].get<std::string>());
   if (!event.previous_outcome.empty() && get_pulse_signal(event.previous_outcome) == signal) {

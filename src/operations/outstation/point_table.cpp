@@ -26,8 +26,10 @@ void PointTable::apply_update(const PointUpdate& update) {
       continue;
     }
     PointValue value = values_[index];
-    value.is_valid = update.on_addresses.has_value();
-    value.is_on = value.is_valid ? std::ranges::binary_search(*update.on_addresses, value.address) : value.is_on;
+    const bool is_on = update.on_addresses && std::ranges::binary_search(*update.on_addresses, value.address);
+    value.is_valid =
+        is_on || (update.on_addresses && !std::ranges::binary_search(update.unknown_addresses, value.address));
+    value.is_on = value.is_valid ? is_on : value.is_on;
     if (std::exchange(values_[index], value) != value && has_state_) {
       add_event(value, time_tag_);
     }

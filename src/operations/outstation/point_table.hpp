@@ -31,6 +31,8 @@ struct PointUpdate {
   std::optional<std::vector<PointAddress>> on_addresses;
   /// Each is sent as on and then off.
   std::vector<std::pair<PointAddress, Tick>> pulses;
+  /// In ascending order. Each is invalid and keeps its value, unless it is in `on_addresses`.
+  std::vector<PointAddress> unknown_addresses;
 };
 
 /// The points' present values and their latest changes, which are numbered from 0.

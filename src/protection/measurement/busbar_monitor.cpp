@@ -280,6 +280,14 @@ void BusbarMonitor::detect_unreported_switching(Tick tick) {
   unreported_switching_start_ = is_suspected ? std::min(unreported_switching_start_, tick) : Tick::max();
 }
 
+bool BusbarMonitor::lacks_positions(ZoneId zone) const {
+  bool may_have_unknown_tie = false;
+  for (std::size_t index = 0; unknown_bays_.any() && index < bays_.size(); ++index) {
+    may_have_unknown_tie |= unknown_bays_[index] && read_connections_[index].count() > 1;
+  }
+  return (may_have_unknown_tie || has_too_few_positions(unknown_bays_)) && std::ranges::count(zone_ids_, zone) > 0;
+}
+
 void BusbarMonitor::append_suspect_bays(std::vector<TerminalId>& breakers) const {
   for (std::size_t index = 0; index < bays_.size(); ++index) {
     if (suspect_bays_[index]) {

@@ -35,10 +35,9 @@ class BusbarMonitor {
   /// Returns since when the load currents have contradicted the position inputs, or have left an unloaded bay's in
   /// doubt; otherwise Tick::max().
   Tick get_mismatch_start() const { return std::min(mismatch_start_, unreported_switching_start_); }
-  /// Returns whether unknown selector positions prevent every trip of `zone`.
-  bool lacks_positions(ZoneId zone) const {
-    return has_too_few_positions(unknown_bays_) && std::ranges::count(zone_ids_, zone) > 0;
-  }
+  /// Returns whether unknown selector positions can prevent a trip of `zone`: those of two bays, or one that may tie
+  /// two busbars.
+  bool lacks_positions(ZoneId zone) const;
 
   /// See StationMonitor::list_suspect_bays().
   void append_suspect_bays(std::vector<TerminalId>& breakers) const;

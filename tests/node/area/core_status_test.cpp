@@ -85,9 +85,17 @@ TEST(PositionStatusTest, DoubleBusbarIsUnprotectedUntilItsPositionsAreKnown) {
     return candidate.kind == ZoneKind::bus && candidate.busbar_breakers;
   });
   ASSERT_NE(zone, config.master.zones.end());
-  const auto list_unprotected_zones = [&](std::uint8_t unknown_disconnectors) {
-    harness.get_host(zone->terminals[0].substation).alter_measurement = [=](Measurement& measurement) {
-      for (TerminalMeasurement& terminal : measurement.terminals) {
+  AreaHarness::Host& host = harness.get_host(zone->terminals[0].substation);
+  const std::vector<TerminalConfig>& configs = host.substation_config.terminals;
+  const auto has_selectors = [](const TerminalConfig& terminal) {
+    return terminal.disconnectors && terminal.disconnectors->size() > 1 && terminal.disconnectors->at(1).busbar;
+  };
+  const std::size_t bay_index = std::ranges::find_if(configs, has_selectors) - configs.begin();
+  ASSERT_LT(bay_index, configs.size());
+  const auto list_unprotected_zones = [&](std::uint8_t unknown_disconnectors, bool is_one_bay = false) {
+    host.alter_measurement = [=](Measurement& measurement) {
+      const std::span terminals(measurement.terminals);
+      for (TerminalMeasurement& terminal : is_one_bay ? terminals.subspan(bay_index, 1) : terminals) {
         terminal.unknown_disconnectors = unknown_disconnectors;
         terminal.open_disconnectors &= ~unknown_disconnectors;
       }
@@ -101,6 +109,11 @@ TEST(PositionStatusTest, DoubleBusbarIsUnprotectedUntilItsPositionsAreKnown) {
   };
   EXPECT_THAT(list_unprotected_zones(UINT8_MAX), testing::AllOf(HasSubstr(zone->name), HasSubstr("position_unproven")));
   EXPECT_EQ(list_unprotected_zones(0), "[]");
+  // Of one bay's two selectors, only the open one may tie the busbars.
+  EXPECT_THAT(list_unprotected_zones(UINT8_MAX, /*is_one_bay=*/true), HasSubstr("position_unproven"));
+  EXPECT_THAT(
+      (std::array{list_unprotected_zones(1, /*is_one_bay=*/true), list_unprotected_zones(2, /*is_one_bay=*/true)}),
+      testing::UnorderedElementsAre("[]", HasSubstr("position_unproven")));
 }
 
 TEST_F(CoreStatusTest, TerminalWithOneCoreIsNamedWithoutAnAlarm) {

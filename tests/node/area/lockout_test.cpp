@@ -49,16 +49,32 @@ TEST_F(LockoutTest, OutlastsARestartAndAReplacement) {
   EXPECT_THAT(list_lockouts(), testing::ElementsAre(get_breaker()));
 }
 
+TEST_F(LockoutTest, RestartIsNeverReportedAsAReset) {
+  const NodeId substation = get_station().id;
+  const std::vector<TerminalId> terminals = list_reported_terminals(harness.plan.zones, harness.area.id, substation);
+  const auto terminal_index = std::ranges::find(terminals, get_breaker()) - terminals.begin();
+  harness.kill_node(substation);
+  harness.start_node(substation);
+  for (Duration elapsed{}; elapsed < 500ms; elapsed += 10ms) {
+    harness.run_for(10ms);
+    const MasterStatus status = harness.get_status(harness.area.masters[0]);
+    ASSERT_TRUE(std::ranges::find(status.substations, substation, &SubstationLinkStatus::substation)
+                    ->cores.has_condition(CoreCondition::locked_out, terminal_index, terminals.size()))
+        << to_milliseconds(elapsed) << " ms";
+  }
+}
+
 TEST_F(LockoutTest, ReplacementNeitherInterruptsNorShortensIt) {
   AreaHarness::Host& station = get_station();
-  for (const Duration time : {0s, 3s}) {
+  const Timestamp start = harness.now;
+  for (const Duration time : {0ms, 3100ms}) {
     // The breaker is open at the first replacement, and has been closed for 1.4 s at the second.
-    harness.run_for(time);
+    harness.run_for(start + time - harness.now);
     station.lockouts.clear();
     harness.replace_node(station.id);
     EXPECT_THAT(list_lockouts(), testing::ElementsAre(get_breaker()));
   }
-  harness.run_for(1300ms);
+  harness.run_for(start + 4500ms - harness.now);
   EXPECT_THAT(list_lockouts(), testing::ElementsAre(get_breaker()));
   harness.run_for(300ms);
   EXPECT_THAT(list_lockouts(), testing::IsEmpty());

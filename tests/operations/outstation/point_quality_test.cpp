@@ -8,6 +8,9 @@ namespace {
 
 class PointQuality : public OutstationServer {
  protected:
+  static constexpr int kInvalidOff = 0x80;
+  static constexpr int kInvalidOn = 0x81;
+
   /// Returns the values of the events with good quality that `point` has had since the last call.
   std::vector<bool> read_valid_values(PointAddress point) {
     std::vector<bool> values;
@@ -28,8 +31,24 @@ TEST_F(PointQuality, LockoutDoesNotEndWhenItsSubstationIsCutOff) {
   ASSERT_THAT(read_valid_values(point), testing::ElementsAre(true));
   status.substations[0].is_reachable = false;
   publish_status();
-  EXPECT_THAT(read_valid_values(point), has_known_bug("a lockout's point clears when its substation is cut off",
-                                                      testing::IsEmpty(), testing::ElementsAre(false)));
+  EXPECT_THAT(read_events(), testing::Contains(testing::Pair(point, kInvalidOn)));
+  status.substations[0] = {.substation = status.substations[0].substation, .is_reachable = true};
+  publish_status();
+  EXPECT_THAT(read_valid_values(point), testing::ElementsAre(false));
+}
+
+TEST_F(PointQuality, LockoutIsInvalidWhileItsSubstationStartsOrHasOtherZones) {
+  const PointAddress point = get_address(kLoggedZone, ZoneSignal::zone_locked_out);
+  start_server();
+  SubstationLinkStatus& link = status.substations[0];
+  for (bool* condition : {&link.has_unknown_lockouts, &link.has_config_mismatch}) {
+    *condition = true;
+    publish_status();
+    EXPECT_THAT(read_events(), testing::Contains(testing::Pair(point, kInvalidOff)));
+    *condition = false;
+    publish_status();
+    EXPECT_THAT(read_valid_values(point), testing::ElementsAre(false));
+  }
 }
 
 TEST_F(PointQuality, SubstationsAlarmDoesNotEndWhenItIsCutOff) {
@@ -40,8 +59,7 @@ TEST_F(PointQuality, SubstationsAlarmDoesNotEndWhenItIsCutOff) {
   ASSERT_THAT(read_valid_values(point), testing::ElementsAre(true));
   status.substations[0].is_reachable = false;
   publish_status();
-  EXPECT_THAT(read_valid_values(point), has_known_bug("an alarm's point clears when its substation is cut off",
-                                                      testing::IsEmpty(), testing::ElementsAre(false)));
+  EXPECT_THAT(read_events(), testing::Contains(testing::Pair(point, kInvalidOn)));
 }
 
 TEST_F(PointQuality, BlockDoesNotEndShadowMode) {

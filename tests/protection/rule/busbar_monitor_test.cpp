@@ -191,10 +191,14 @@ TEST_F(BusbarMonitorTest, BusbarsWithoutSelectorInputsTripAsOneBus) {
 }
 
 TEST_F(BusbarMonitorTest, ZoneLacksPositionsWhileThoseOfSeveralBaysAreUnknown) {
+  unknown_disconnectors[0] = 0b11 & ~open_disconnectors[0];
+  run_ticks(100, kLoads);
+  EXPECT_FALSE(monitor.lacks_positions(ZoneId{0}));
   open_disconnectors[0] = 0;
   unknown_disconnectors[0] = 0b11;
   run_ticks(100, kLoads);
-  EXPECT_FALSE(monitor.lacks_positions(ZoneId{0}));
+  // The bay may tie the busbars, and only some faults refute that.
+  EXPECT_TRUE(monitor.lacks_positions(ZoneId{0}));
   EXPECT_TRUE(run_first_busbar_fault());
   unknown_disconnectors[2] = 0b10;
   run_ticks(100, kLoads);
