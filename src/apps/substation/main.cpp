@@ -43,7 +43,7 @@ bool record_measurements(const Equipment& equipment, RecordingSource& source) {
   return has_valid_measurement;
 }
 
-/// Also waits for the breaker positions, whose publishers repeat them only about once a second, but does not need them.
+/// Also waits for the GOOSE inputs, but does not need them: the snapshot has those that the running process reads.
 void wait_for_equipment(const Equipment& equipment, RecordingSource& source, const std::string& config_file) {
   constexpr Duration kTimeout = 5s;
   bool is_valid = false;
@@ -89,9 +89,17 @@ std::optional<SubstationSnapshot> take_over_node(const SubstationDaemonConfig& c
   set_realtime_priority(config.runtime.realtime_priority);
   std::optional<SubstationSnapshot> snapshot = decode_snapshot(client.receive_snapshot(
       kReplacementTimeout, [&] { record_measurements(equipment, source); }, [&] { source.release_buffers(); }));
+  GoosePositionSource* subscriber = equipment.goose_subscriber.get();
+  if (snapshot && subscriber != nullptr) {
+    subscriber->restore_snapshot(snapshot->goose_inputs);
+  }
   if (snapshot && !snapshot->measurements.empty()) {
     adapt_snapshot(*snapshot, get_layout(config.substation), source.get_latest());
-    source.rewind_to(snapshot->measurements.back().tick);
+    source.rewind_to(snapshot->measurements.back().tick, [&](Measurement& measurement) {
+      if (subscriber != nullptr) {
+        subscriber->add_restored_inputs(measurement, read_system_time());
+      }
+    });
   }
   return snapshot;
 }
@@ -162,6 +170,9 @@ void serve_substation(const DaemonOptions& options) {
   const auto transfer_node = [&] {
     snapshot = substation.make_snapshot(source.take_measurements());
     snapshot->goose_st_num = publisher ? publisher->get_st_num() : 0;
+    if (equipment.goose_subscriber) {
+      snapshot->goose_inputs = equipment.goose_subscriber->make_snapshot();
+    }
     transport.close_sockets();
     return listener->transfer_node(encode_snapshot(std::move(*snapshot)), [&] {
       transport.open_sockets();

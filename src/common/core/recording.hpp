@@ -77,8 +77,11 @@ enum class BreakerEvent : std::uint8_t {
   trip_signal,
   /// The position input chatters. Its changes in up to kChatterInterval from this time have no SwitchingEntry.
   position_chatter,
+  /// The position has been unknown for longer than a breaker travels, so a change may have no SwitchingEntry. One with
+  /// the same time dates the return of the position, and not the change.
+  position_unknown,
 };
-BOOST_DESCRIBE_ENUM(BreakerEvent, trip_signal, position_chatter)
+BOOST_DESCRIBE_ENUM(BreakerEvent, trip_signal, position_chatter, position_unknown)
 
 struct BreakerEventEntry {
   static constexpr std::uint8_t kTypeCode = 22;

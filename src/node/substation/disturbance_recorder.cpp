@@ -12,6 +12,10 @@ namespace {
 constexpr auto kMaxSampleAge = kMaxRecordingLength - std::chrono::milliseconds(kMaxZoneTerminals);
 /// A pickup after this time without one is a new disturbance.
 constexpr auto kMinPickupPause = 100ms;
+/// A double-point position is intermediate for up to this long while its breaker opens.
+constexpr auto kMaxBreakerTravelTime = 40ms;
+/// A source whose samples are later than this is silent.
+constexpr auto kMaxRecordedSampleDelay = 100ms;
 constexpr std::size_t kHeldBytesPerTerminal = 3072;
 constexpr std::uint16_t kMaxHeldEntrySize = 3000;
 /// Together these keep the transfer under 1 Mbit/s.
@@ -64,12 +68,7 @@ void DisturbanceRecorder::add_tick(const Measurement& readings, std::span<const 
     return;
   }
   for (std::size_t index = 0; index < terminals_.size(); ++index) {
-    // The entries date the position input itself, which the monitor holds closed until the current ends.
-    if (const TerminalMeasurement& reading =
-            (config_.terminals[index].opposite_of ? measurement : readings).terminals[index];
-        reading.has_position && reading.is_breaker_closed != terminals_[index].is_closed) {
-      update_position(index, reading.is_breaker_closed);
-    }
+    read_position(index, get_position_input(readings, index));
   }
   if (last_tick_ != round_to_sample(last_tick_)) {
     return;
@@ -92,6 +91,29 @@ void DisturbanceRecorder::add_tick(const Measurement& readings, std::span<const 
   }
 }
 
+void DisturbanceRecorder::restore_tick(const Measurement& readings, std::span<const TerminalRecord> records) {
+  // A first position has no entry.
+  for (std::size_t index = 0; index < terminals_.size(); ++index) {
+    if (get_position_input(readings, index).has_position) {
+      terminals_[index].is_closed.reset();
+    }
+  }
+  add_tick(readings, records);
+  capture_budget_ = 0;
+}
+
+bool DisturbanceRecorder::is_recording(Timestamp now) const {
+  return has_request_ && std::ranges::any_of(terminals_, [&](const Terminal& terminal) {
+           return terminal.from < terminal.until && now < terminal.until + kMaxRecordedSampleDelay;
+         });
+}
+
+const TerminalMeasurement& DisturbanceRecorder::get_position_input(const Measurement& readings,
+                                                                   std::size_t terminal_index) const {
+  return (config_.terminals[terminal_index].opposite_of ? monitor_.get_completed(readings) : readings)
+      .terminals[terminal_index];
+}
+
 const CoreMeasurement& DisturbanceRecorder::select_core(const Measurement& measurement,
                                                         std::size_t terminal_index) const {
   const TerminalMeasurement& reading = measurement.terminals[terminal_index];
@@ -99,8 +121,8 @@ const CoreMeasurement& DisturbanceRecorder::select_core(const Measurement& measu
     return reading;
   }
   // If the only valid core is the failed one, the recording has a missing value.
-  const std::optional<std::size_t> failed_core = monitor_.find_failed_core(terminal_index);
-  return (failed_core ? *failed_core == 0 : !reading.is_valid) ? *reading.second_core : reading;
+  const std::optional<std::size_t> rejected_core = monitor_.find_rejected_core(terminal_index);
+  return (rejected_core ? *rejected_core == 0 : !reading.is_valid) ? *reading.second_core : reading;
 }
 
 void DisturbanceRecorder::log_position(std::size_t terminal_index) {
@@ -108,6 +130,33 @@ void DisturbanceRecorder::log_position(std::size_t terminal_index) {
   terminal.is_logged_closed = terminal.is_closed == true;
   if (const TerminalConfig& config = config_.terminals[terminal_index]; !config.opposite_of) {
     log_.append_entry(SwitchingEntry{config.id, terminal.changed_at, terminal.is_logged_closed});
+  }
+  if (terminal.is_change_undated) {
+    log_unknown_position(terminal_index, terminal.changed_at);
+  }
+}
+
+void DisturbanceRecorder::log_unknown_position(std::size_t terminal_index, Tick tick) {
+  terminals_[terminal_index].logged_unknown_tick = tick;
+  if (const TerminalConfig& config = config_.terminals[terminal_index]; !config.opposite_of) {
+    log_.append_entry(BreakerEventEntry{config.id, tick, BreakerEvent::position_unknown});
+  }
+}
+
+void DisturbanceRecorder::read_position(std::size_t terminal_index, const TerminalMeasurement& reading) {
+  Terminal& terminal = terminals_[terminal_index];
+  if (reading.has_position) {
+    if (reading.is_breaker_closed != terminal.is_closed) {
+      update_position(terminal_index, reading.is_breaker_closed);
+    }
+    terminal.last_valid_tick = last_tick_;
+  } else if (terminal.is_closed.has_value() && last_tick_ > terminal.last_valid_tick + kMaxBreakerTravelTime) {
+    terminal.last_unknown_tick = last_tick_;
+  }
+  // One entry for each recording, so that a failed input does not fill the log.
+  if (const Tick start = std::max(terminal.from, terminal.last_window_start - kRecordingLeadTime);
+      terminal.from < terminal.until && terminal.last_unknown_tick >= start && terminal.logged_unknown_tick < start) {
+    log_unknown_position(terminal_index, terminal.last_unknown_tick);
   }
 }
 
@@ -123,6 +172,7 @@ void DisturbanceRecorder::restart_chatter_interval(std::size_t terminal_index) {
 void DisturbanceRecorder::update_position(std::size_t terminal_index, bool is_closed) {
   Terminal& terminal = terminals_[terminal_index];
   terminal.changed_at = last_tick_;
+  terminal.is_change_undated = terminal.last_unknown_tick > terminal.last_valid_tick;
   if (!std::exchange(terminal.is_closed, is_closed).has_value()) {
     terminal.is_logged_closed = is_closed;
     terminal.chatter_interval_start = last_tick_;

@@ -21,6 +21,8 @@ class DisturbanceRecorder {
   void set_acb_rotation(bool is_acb) { is_acb_ = is_acb; }
   /// `readings` must be the monitor's latest, and `records` are those of its tick.
   void add_tick(const Measurement& readings, std::span<const TerminalRecord> records);
+  /// Like add_tick(), for a tick whose position changes the replaced process has logged.
+  void restore_tick(const Measurement& readings, std::span<const TerminalRecord> records);
   /// Records the substation's terminals and breakers of the window's zone.
   void request_recording(const Window& window);
   /// The command that is being executed has sent a trip signal to `breaker`.
@@ -32,6 +34,8 @@ class DisturbanceRecorder {
   void on_timer(Duration monotonic_time, bool is_streaming, bool is_picked_up);
   /// Logs what has been measured of each recording. Call it before an orderly exit.
   void flush_entries();
+  /// Returns whether a recording needs further samples, and the source may still deliver them.
+  bool is_recording(Timestamp now) const;
 
  private:
   static constexpr std::size_t kSlotCount = kMaxRecordingLength / kRecordingInterval;
@@ -46,6 +50,13 @@ class DisturbanceRecorder {
     /// The latest valid position.
     std::optional<bool> is_closed;
     Tick changed_at;
+    Tick last_valid_tick;
+    /// The latest tick at which the position had been unknown for longer than a breaker travels.
+    Tick last_unknown_tick;
+    /// The time of the latest BreakerEvent::position_unknown.
+    Tick logged_unknown_tick;
+    /// The change happened while the position was unknown, at some time before `changed_at`.
+    bool is_change_undated = false;
     /// The position that the entries show.
     bool is_logged_closed = false;
     Tick chatter_interval_start;
@@ -58,8 +69,12 @@ class DisturbanceRecorder {
     return static_cast<std::size_t>(tick.time_since_epoch() / kRecordingInterval) % kSlotCount;
   }
 
+  /// Returns the position input itself, which the monitor holds closed until the current ends.
+  const TerminalMeasurement& get_position_input(const Measurement& readings, std::size_t terminal_index) const;
+  void read_position(std::size_t terminal_index, const TerminalMeasurement& reading);
   void update_position(std::size_t terminal_index, bool is_closed);
   void log_position(std::size_t terminal_index);
+  void log_unknown_position(std::size_t terminal_index, Tick tick);
   /// Logs the present position if the previous interval has suppressed it.
   void restart_chatter_interval(std::size_t terminal_index);
   const CoreMeasurement& select_core(const Measurement& measurement, std::size_t terminal_index) const;

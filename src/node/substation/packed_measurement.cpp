@@ -28,6 +28,9 @@ void visit_readings(Value& value, const auto& visit) {
     visit_readings(value.open_disconnectors, visit);
     visit_readings(value.unknown_disconnectors, visit);
     visit_readings(value.is_metered, visit);
+    visit_readings(value.trip_inputs.configured, visit);
+    visit_readings(value.trip_inputs.valid, visit);
+    visit_readings(value.trip_inputs.asserted, visit);
     visit(value.second_core);
     if (value.second_core) {
       visit_readings(*value.second_core, visit);

@@ -261,7 +261,7 @@ bool Substation::is_replaceable() const {
       !station_.monitor.has_bad_quality();
   // A replacement with other breakers must not report the same window with another digest.
   return !is_disturbed && !station_.monitor.has_breaker_digest() && !station_.trip_inputs.has_trip() &&
-         std::ranges::none_of(members_, [&](const auto& member) {
+         !station_.recorder.is_recording(now_) && std::ranges::none_of(members_, [&](const auto& member) {
            return member->has_waiting_command() ||
                   member->has_executed_since(now_ - station_.config.measurement.breaker_failure_timeout -
                                              2 * member->get_area().timing.window_length);
@@ -311,7 +311,8 @@ void Substation::restore_snapshot(const SubstationSnapshot& snapshot) {
   for (const PackedMeasurement& packed : measurements) {
     // These records may differ from those that the predecessor sent, so they are not kept as evidence.
     if (admit_tick(packed.tick) && unpack_measurement(packed, measurement)) {
-      monitor_measurement(measurement, snapshot.is_clock_good);
+      station_.recorder.restore_tick(measurement, monitor_measurement(measurement, snapshot.is_clock_good));
+      station_.trip_inputs.add_measurement(station_.monitor.get_completed(measurement));
     }
   }
   station_.monitor.restore_suspect_bays(snapshot.suspect_bays);

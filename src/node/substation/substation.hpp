@@ -28,7 +28,7 @@ class Substation final : public Node {
 
   DisturbanceRecorder& get_recorder() { return station_.recorder; }
 
-  /// False while a window may be open or a breaker-failure timer may run; a snapshot holds neither.
+  /// False while a window may be open, or a breaker-failure timer or a recording may run; a snapshot holds none.
   bool is_replaceable() const;
   /// `measurements` are the latest that the substation has read. Call it last: it closes the logged coverage.
   SubstationSnapshot make_snapshot(std::vector<PackedMeasurement> measurements);

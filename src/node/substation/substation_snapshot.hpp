@@ -3,6 +3,7 @@
 #include <optional>
 #include <vector>
 
+#include "common/core/input_state.hpp"
 #include "common/core/operator_order.hpp"
 #include "common/core/terminal_record.hpp"
 #include "node/substation/lockout_monitor.hpp"
@@ -46,6 +47,7 @@ struct SubstationSnapshot {
   std::vector<TickRecords> records;
   /// The last stNum of the GOOSE trip data set, or 0.
   std::uint32_t goose_st_num = 0;
+  std::vector<InputState> goose_inputs;
 };
 
 }  // namespace wabp

@@ -64,7 +64,14 @@ std::vector<std::string> describe_omissions(const AreaEvent& event, std::span<co
         fmt::format("the masters lack log entries of {}, so the report may lack breaker operations there",
                     fmt::join(substations, ", ")));
   }
+  std::set<TerminalId> unknown_breakers;
   for (const BreakerEventEntry& entry : event.breaker_events) {
+    if (entry.event == BreakerEvent::position_unknown && entry.time >= event.range.from &&
+        unknown_breakers.insert(entry.terminal).second) {
+      warnings.push_back(
+          fmt::format("the position of {} was unknown at {}, so the report may lack the times of its changes",
+                      event.fault.catalog->get_terminal_name(entry.terminal), format_time(entry.time)));
+    }
     if (entry.event == BreakerEvent::position_chatter && find_chatter_end(event, entry) >= event.range.from) {
       warnings.push_back(fmt::format("the position input of {} chattered from {}, so the report may lack its changes",
                                      event.fault.catalog->get_terminal_name(entry.terminal), format_time(entry.time)));

@@ -124,7 +124,12 @@ EventRows collect_rows(const AreaEvent& event) {
           });
       rows.push_back(make_terminal_row(terminal_catalog, entry.terminal, entry.time,
                                        entry.is_closed ? "breaker_closed" : "breaker_opened"));
-      if (!entry.is_closed) {
+      if (std::ranges::count(event.breaker_events,
+                             BreakerEventEntry{entry.terminal, entry.time, BreakerEvent::position_unknown}) > 0) {
+        // The breaker has moved at an unknown time before this one.
+        rows.back().event = "position_restored";
+        rows.back().detail = entry.is_closed ? "closed" : "open";
+      } else if (!entry.is_closed) {
         add_preceding_command(commands, entry.terminal, rows.back());
       }
     }

@@ -7,7 +7,7 @@
 #include "common/core/measurement_layout.hpp"
 #include "platform/adapters/comtrade/comtrade_reader.hpp"
 #include "platform/adapters/comtrade/replay_source.hpp"
-#include "platform/adapters/iec61850/goose_position_source.hpp"
+#include "platform/adapters/iec61850/carrier_monitor.hpp"
 #include "platform/adapters/iec61850/packet_socket.hpp"
 #include "platform/adapters/iec61850/sampled_values_source.hpp"
 #include "platform/adapters/simulated/simulated_equipment.hpp"
@@ -74,17 +74,19 @@ Equipment open_equipment(const SubstationDaemonConfig& config) {
         std::make_shared<GoosePositionSource>(config.substation, positions->inputs, equipment.measurement_source,
                                               positions->trip_inputs.value_or(std::vector<GoosePositionInput>{}));
     equipment.measurement_source = source;
+    equipment.goose_subscriber = source;
     equipment.pollables.push_back(std::make_shared<FrameReceiver>(positions->interface, EtherType::goose, source));
   }
   if (const auto& trips = config.equipment.goose_trips) {
     const auto socket = std::make_shared<PacketSocket>(trips->interface, std::nullopt);
+    const auto carrier = std::make_shared<CarrierMonitor>(trips->interface);
     const auto driver = std::make_shared<GooseTripDriver>(
         config.substation, *trips, socket->get_local_address(),
-        [socket](ByteSpan frame) { return socket->send_frame(frame); },
+        [socket, carrier](ByteSpan frame) { return socket->send_frame(frame) && carrier->has_carrier(); },
         [] {
           return ClockReading{read_system_time(), read_monotonic_time()};
         },
-        [socket] { return socket->has_carrier(); });
+        [socket, carrier] { return socket->has_carrier() && carrier->has_carrier(); });
     equipment.breaker_driver = driver;
     equipment.goose_publisher = driver;
   }

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "common/core/equipment_ports.hpp"
+#include "platform/adapters/iec61850/goose_position_source.hpp"
 #include "platform/adapters/iec61850/goose_trip_driver.hpp"
 #include "platform/config/daemon_config.hpp"
 #include "platform/runtime/pollable.hpp"
@@ -17,6 +18,8 @@ struct Equipment {
   std::vector<std::shared_ptr<Pollable>> pollables;
   /// Present if it is `breaker_driver`. It publishes once it is polled, so it is not among `pollables`.
   std::shared_ptr<GooseTripDriver> goose_publisher;
+  /// Present if it is `measurement_source`.
+  std::shared_ptr<GoosePositionSource> goose_subscriber;
 };
 
 /// Throws InputError if the equipment configuration does not fit the substation.

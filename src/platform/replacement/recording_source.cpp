@@ -41,9 +41,12 @@ const Measurement* RecordingSource::read_measurement(Timestamp now) {
   return measurement;
 }
 
-void RecordingSource::rewind_to(Tick tick) {
+void RecordingSource::rewind_to(Tick tick, const std::function<void(Measurement&)>& amend) {
   while (repeat_count_ < held_count_ && get_recorded(repeat_count_ + 1).tick > tick) {
-    ++repeat_count_;
+    if (PackedMeasurement& packed = get_recorded(++repeat_count_); amend && unpack_measurement(packed, repeated_)) {
+      amend(repeated_);
+      pack_measurement(repeated_, packed);
+    }
   }
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "common/core/equipment_ports.hpp"
 #include "node/substation/packed_measurement.hpp"
 
@@ -18,8 +20,8 @@ class RecordingSource final : public MeasurementSource {
   Timestamp get_wakeup_time(Tick required_tick) const override { return source_.get_wakeup_time(required_tick); }
   bool has_failed_input(Timestamp now) const override { return source_.has_failed_input(now); }
 
-  /// Makes read_measurement() return the recorded measurements after `tick` again.
-  void rewind_to(Tick tick);
+  /// Makes read_measurement() return the recorded measurements after `tick` again, each after a call of `amend`.
+  void rewind_to(Tick tick, const std::function<void(Measurement&)>& amend = {});
 
   /// Forgets all but the measurements that rewind_to() may need, and frees their memory for a snapshot.
   void release_buffers();

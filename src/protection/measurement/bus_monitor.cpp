@@ -105,6 +105,12 @@ std::optional<std::size_t> BusMonitor::find_failed_core(std::size_t terminal_ind
                                                         : std::nullopt;
 }
 
+std::optional<std::size_t> BusMonitor::find_rejected_core(std::size_t terminal_index) const {
+  const auto terminal = std::ranges::find(terminals_, terminal_index, &Terminal::index);
+  return has_two_cores_ && terminal != terminals_.end() ? two_cores_.find_rejected_core(terminal - terminals_.begin())
+                                                        : std::nullopt;
+}
+
 const CoreMeasurement& BusMonitor::get_used_core(const Measurement& measurement, std::size_t terminal_index) const {
   return get_reading(measurement, std::ranges::find(terminals_, terminal_index, &Terminal::index) - terminals_.begin());
 }

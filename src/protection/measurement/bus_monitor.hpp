@@ -35,6 +35,8 @@ class BusMonitor {
   void prefetch_state() const;
   /// Returns nothing for a terminal of another bus section.
   std::optional<std::size_t> find_failed_core(std::size_t terminal_index) const;
+  /// See CtMonitor::find_rejected_core().
+  std::optional<std::size_t> find_rejected_core(std::size_t terminal_index) const;
   /// Returns the reading of that terminal's core in use. `measurement` must be the latest, and valid for the section.
   const CoreMeasurement& get_used_core(const Measurement& measurement, std::size_t terminal_index) const;
 

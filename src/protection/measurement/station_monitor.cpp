@@ -210,6 +210,15 @@ std::optional<std::size_t> StationMonitor::find_failed_core(std::size_t terminal
   return std::nullopt;
 }
 
+std::optional<std::size_t> StationMonitor::find_rejected_core(std::size_t terminal_index) const {
+  for (const BusMonitor& bus : buses_) {
+    if (const std::optional<std::size_t> core = bus.find_rejected_core(terminal_index)) {
+      return core;
+    }
+  }
+  return std::nullopt;
+}
+
 bool StationMonitor::is_picked_up() const {
   return std::any_of(records_.begin(), records_.end(), std::mem_fn(&TerminalRecord::is_picked_up));
 }

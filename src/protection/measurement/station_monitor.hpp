@@ -56,6 +56,8 @@ class StationMonitor {
 
   /// Returns the index of the core of SubstationConfig::terminals[`terminal_index`] that has failed, if one has.
   std::optional<std::size_t> find_failed_core(std::size_t terminal_index) const;
+  /// See CtMonitor::find_rejected_core().
+  std::optional<std::size_t> find_rejected_core(std::size_t terminal_index) const;
   /// Returns the monitor that updates the terminal's record; see Measurement::get_terminal_bus().
   const BusMonitor& get_terminal_bus(const Measurement& measurement, std::size_t terminal_index,
                                      std::size_t bus_index) const;
@@ -65,7 +67,7 @@ class StationMonitor {
   bool has_breaker_digest() const;
   /// Returns whether any terminal has bad quality or a failed instrument.
   bool has_bad_quality() const;
-  /// Returns whether unknown positions of a double busbar's selectors prevent every trip of `zone`.
+  /// Returns whether unknown positions of a double busbar's selectors can prevent a trip of `zone`.
   bool lacks_positions(ZoneId zone) const;
   /// Like has_bad_quality(), but ignores a suspected instrument failure until it has outlasted any fault.
   bool has_measurement_alarm() const;

@@ -1,5 +1,7 @@
+#include "common/core/phasor_math.hpp"
 #include "node/area/recorded_fault.hpp"
 #include "operations/monitor/event_omissions.hpp"
+#include "support/expected_failure.hpp"
 
 namespace wabp {
 namespace {
@@ -126,6 +128,46 @@ TEST(EventReport, OpeningHasTheTimeOfThePositionInputEvenIfCurrentFlows) {
               testing::ElementsAre(SwitchingEntry{breaker.terminal, opened_at, false}));
 }
 
+/// Returns the event of a fault in which the position of `breaker` is unknown from `from` until `until` after the
+/// inception.
+AreaEvent read_event_with_unknown_position(RecordedFault& harness, const ZoneTerminal& breaker, Duration from,
+                                           Duration until) {
+  AreaHarness::Host& host = harness.get_host(breaker.substation);
+  host.alter_measurement = [&host, breaker, from = harness.inception + from,
+                            until = harness.inception + until](Measurement& measurement) {
+    TerminalMeasurement& terminal =
+        measurement.terminals[find_terminal_index(host.substation_config, breaker.terminal)];
+    terminal.has_position = measurement.tick < from || measurement.tick >= until;
+    terminal.is_breaker_closed |= !terminal.has_position;
+  };
+  harness.run_for(2500ms);
+  return harness.read_event();
+}
+
+TEST(EventReport, OpeningWhileThePositionIsUnknownHasNoOpeningTime) {
+  const ZoneTerminal breaker = find_faulted_zone("").breakers.front();
+  RecordedFault harness("reclose_after_ms = 5000");
+  const AreaEvent event = read_event_with_unknown_position(harness, breaker, 20ms, 300ms);
+  const std::string name = event.fault.catalog->get_terminal_name(breaker.terminal);
+  EXPECT_THAT(describe_omissions(event), testing::Contains(HasSubstr("position of " + name + " was unknown")));
+  const std::string text = format_event_sequence(event);
+  EXPECT_THAT(select_rows(text, "breaker_opened"), testing::ElementsAre(testing::Not(HasSubstr(name))));
+  EXPECT_THAT(select_rows(text, "position_restored"),
+              testing::ElementsAre(testing::AllOf(HasSubstr(name), HasSubstr("\"open\""))));
+}
+
+TEST(EventReport, UnknownPositionHasAWarningUnlessItIsTheTravel) {
+  const std::string keys = "reclose_after_ms = 300";
+  const ZoneTerminal breaker = find_faulted_zone(keys).breakers.front();
+  for (const auto& [from, until, warning_count] :
+       {std::tuple(20ms, 700ms, 1), {-200ms, 9000ms, 1}, {40ms, 70ms, 0}, {-290ms, -200ms, 0}}) {
+    RecordedFault harness(keys);
+    EXPECT_THAT(describe_omissions(read_event_with_unknown_position(harness, breaker, from, until)),
+                testing::Contains(HasSubstr("was unknown")).Times(warning_count))
+        << from.count() << " ms until " << until.count() << " ms";
+  }
+}
+
 TEST(EventReport, ChatterAndFailedDisksAreNamed) {
   RecordedFault harness("");
   harness.run_for(2s);
@@ -163,6 +205,40 @@ TEST(EventReport, RecordsTheCoreThatHasNotFailed) {
     harness.run_for(2s);
     const AreaEvent event = harness.read_event();
     harness.expect_measured_values(event, make_trace_record(event));
+  }
+}
+
+TEST(EventReport, CoreThatOnlyAFaultShowsToBeOpenIsNotRecordedAndKeepsItsAlarm) {
+  const ZoneTerminal member = find_faulted_zone("").terminals.front();
+  for (const int failed_core : {0, 1}) {
+    RecordedFault harness("reclose_after_ms = 9000");
+    AreaHarness::Host& host = harness.get_host(member.substation);
+    const std::size_t index = find_terminal_index(host.substation_config, member.terminal);
+    host.alter_measurement = [&, keep_measurement = host.alter_measurement](Measurement& measurement) {
+      keep_measurement(measurement);
+      if (TerminalMeasurement& terminal = measurement.terminals[index]; measurement.tick >= harness.inception) {
+        CoreMeasurement& core = failed_core == 0 ? terminal : terminal.second_core.value();
+        core = {.is_valid = true};
+      }
+    };
+    harness.run_for(700ms);
+    const std::vector<TerminalId> terminals = list_reported_terminals(harness.plan.zones, harness.area.id, host.id);
+    const MasterStatus status = harness.get_status(harness.area.masters[0]);
+    const auto link = std::ranges::find(status.substations, host.id, &SubstationLinkStatus::substation);
+    EXPECT_TRUE(link->alarms.contains(Alarm::bad_measurement));
+    EXPECT_TRUE(link->cores.has_condition(
+        failed_core == 0 ? CoreCondition::first_core_failed : CoreCondition::second_core_failed,
+        std::ranges::find(terminals, member.terminal) - terminals.begin(), terminals.size()));
+    harness.run_for(2s);
+    const AreaEvent event = harness.read_event();
+    const auto samples =
+        expand_recordings(event, member.terminal, {harness.inception + 30ms, harness.inception + 31ms});
+    EXPECT_GT(get_max_magnitude(samples.begin()->second.currents_a), 500) << failed_core;
+    harness.replace_node(host.id);
+    SubstationStatus replacement_status;
+    dynamic_cast<Substation&>(*host.process).fill_status(replacement_status);
+    EXPECT_THAT(replacement_status.alarms.contains(Alarm::bad_measurement),
+                has_known_bug("a reload forgets a core that only a fault has shown to be open", true, false));
   }
 }
 

@@ -14,8 +14,9 @@ struct InputWaveform {
 };
 
 /// Faults a line with a stuck breaker, whose trip inputs follow `waveforms`, under a trip delay of 200 ms. Returns the
-/// milliseconds from the inception to the trip of the breaker-failure stage.
-double measure_stage_time(const std::vector<InputWaveform>& waveforms) {
+/// milliseconds from the inception to the trip of the breaker-failure stage. With `is_replaced`, the breaker's
+/// substation passes its snapshot to a replacement at the inception.
+double measure_stage_time(const std::vector<InputWaveform>& waveforms, bool is_replaced = false) {
   AreaHarness harness(
       "[protection]\ntrip_delay_ms = 200\n"
       "[[event]]\nat_ms = 300\naction = 'fault'\nname = 'f'\ntype = 'abc'\nstuck_breaker = true\n");
@@ -35,7 +36,11 @@ double measure_stage_time(const std::vector<InputWaveform>& waveforms) {
     }
     measurement.terminals.at(find_terminal_index(host.substation_config, breaker)).trip_inputs = inputs;
   };
-  harness.run_for(800ms);
+  harness.run_for(300ms);
+  if (is_replaced) {
+    harness.replace_node(host.id);
+  }
+  harness.run_for(500ms);
   for (const CommandEntry& entry : harness.read_entries<CommandEntry>(host.id)) {
     if (entry.verdict == Verdict::executed && entry.decision.window.stage == 2) {
       return to_milliseconds(entry.time - inception);
@@ -56,6 +61,10 @@ TEST(FailureInitiation, ThirdInputNeitherCancelsNorRestartsTheTimer) {
                                      InputWaveform{10, 60}, InputWaveform{-200}}) {
     EXPECT_THAT(measure_stage_time({{}, {}, third}), is_timed_from(20)) << third.rise_ms << " to " << third.fall_ms;
   }
+}
+
+TEST(FailureInitiation, EdgeInTheFirstTickOfAReplacementStartsTheTimer) {
+  EXPECT_THAT(measure_stage_time({{0}, {20}}, /*is_replaced=*/true), is_timed_from(20));
 }
 
 TEST(FailureInitiation, TimerCountsFromTheSecondEdgeOfTheInputsThatRemain) {

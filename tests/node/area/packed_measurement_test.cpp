@@ -66,12 +66,13 @@ TEST(RecordingSourceTest, RepeatsTheLatestTicksAfterReleasingItsBuffers) {
     source.read_measurement({});
   }
   source.release_buffers();
-  source.rewind_to(Tick{995ms});
+  source.rewind_to(Tick{995ms}, [](Measurement& measurement) { measurement.terminals[0].trip_inputs = {7, 3, 1}; });
   source.reserve_buffers();
   for (Tick tick{996ms}; tick <= Tick{1010ms}; tick += 1ms) {
     const Measurement& measurement = *source.read_measurement({});
     EXPECT_EQ(measurement.tick, tick);
     EXPECT_EQ(measurement.terminals[0].increment[0], -20);
+    EXPECT_EQ(measurement.terminals[0].trip_inputs, tick <= Tick{1s} ? (TripInputs{7, 3, 1}) : TripInputs{});
   }
   const std::vector<PackedMeasurement> measurements = source.take_measurements();
   EXPECT_EQ(measurements.front().tick, Tick{961ms});

@@ -86,6 +86,22 @@ TEST(Recording, OpeningWithoutAMasterIsRecordedAndMergedLater) {
   expect_openings(harness, event, "");
 }
 
+TEST(Recording, ReplacementJustBeforeOrAfterAFaultLosesNoSample) {
+  RecordedFault probe("");
+  probe.run_for(301ms);
+  const ZoneConfig& zone = probe.plan.zones[to_underlying(probe.grid.get_record().faults.at(0).zone)];
+  for (const auto start : {280ms, 310ms, 700ms}) {
+    SCOPED_TRACE(start.count());
+    RecordedFault harness("");
+    harness.run_for(start);
+    harness.replace_node(zone.terminals[0].substation);
+    harness.run_for(2s);
+    const AreaEvent event = harness.read_event();
+    harness.expect_measured_values(event, make_trace_record(event));
+    expect_openings(harness, event, "command executed");
+  }
+}
+
 /// The recorder of one substation, with measurements that the test sets.
 class Recorder : public testing::Test, protected LogService {
  protected:

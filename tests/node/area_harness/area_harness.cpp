@@ -126,6 +126,8 @@ void AreaHarness::replace_node(NodeId node) {
       run_for(1ms);
     }
     snapshot = decode_snapshot(encode_snapshot(substation->make_snapshot(get_host(node).source->take_measurements())));
+    substation->get_recorder().flush_entries();
+    get_host(node).log->flush_entries();
   } else if (submit_order(node, {.action = OrderAction::handover, .target = to_underlying(node)}) ==
              OrderResult::accepted) {
     run_for(100ms);

@@ -409,6 +409,34 @@ TEST_F(GoosePositionTest, ExpiryDuringAStallAppliesFromItsOwnTick) {
   }
 }
 
+TEST_F(GoosePositionTest, ReplacementHasEachValidInputUntilItsExpiryOrItsNextMessage) {
+  const auto replace_source = [&](std::size_t entry_index = 0) {
+    const std::vector<InputState> states = source.make_snapshot();
+    source = {make_test_station(),
+              {{.terminal = "line", .gocb_ref = "bay", .entry_index = entry_index}},
+              std::make_shared<ConstantSource>()};
+    Measurement earlier_measurement = *source.read_measurement(now);
+    source.restore_snapshot(states);
+    source.add_restored_inputs(earlier_measurement, now);
+    EXPECT_EQ(earlier_measurement.terminals[0].has_position, source.read_measurement(now)->terminals[0].has_position);
+  };
+  subscribe_with_defaults();
+  EXPECT_TRUE(receive_position({.st_num = 1}, kOff));
+  for (const bool is_valid : {true, true, false}) {
+    now += 40ms;
+    replace_source();
+    EXPECT_EQ(is_open(), is_valid);
+    EXPECT_EQ(source.has_failed_input(now), !is_valid);
+  }
+  EXPECT_TRUE(receive_position({.st_num = 2}, kOff));
+  replace_source();
+  now += 1ms;
+  EXPECT_FALSE(receive_position({.st_num = 3}, kOn));
+  EXPECT_TRUE(receive_position({.st_num = 4}, kOff));
+  replace_source(/*entry_index=*/2);
+  EXPECT_FALSE(is_open()) << "another signal inherits nothing";
+}
+
 TEST_F(GoosePositionTest, ChatterDuringAStallIsUnknownAndThenFollowed) {
   const auto constant = std::make_shared<ConstantSource>();
   source = {make_test_station(), {{.terminal = "line", .gocb_ref = "bay"}}, constant};

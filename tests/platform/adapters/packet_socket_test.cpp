@@ -1,7 +1,13 @@
+#include <fcntl.h>
 #include <gmock/gmock.h>
+#include <linux/if_tun.h>
+#include <net/if.h>
+#include <sys/ioctl.h>
 
 #include "apps/end_to_end/program_test.hpp"
+#include "platform/adapters/equipment.hpp"
 #include "platform/adapters/iec61850/packet_socket.hpp"
+#include "platform/adapters/test_station.hpp"
 #include "testbed/process_bus/virtual_links.hpp"
 
 namespace wabp {
@@ -62,6 +68,41 @@ TEST_F(PacketSocketTest, SendFailsWhileTheInterfaceIsDownOrHasNoCarrier) {
     EXPECT_TRUE(wait_until([this] { return !send_tagged_frame(); })) << interface;
     run_ip("link set " + interface + " up");
   }
+}
+
+/// The kernel updates IFF_RUNNING of a TAP device at most once a second, as for a network card and unlike a veth pair.
+TEST_F(PacketSocketTest, TripOutputFailsAtOnceAfterALinkFlap) {
+  const FileDescriptor device(::open("/dev/net/tun", O_RDWR | O_CLOEXEC));
+  ifreq request{.ifr_ifrn = {"trip"}, .ifr_ifru = {.ifru_flags = IFF_TAP}};
+  if (::ioctl(device.get(), TUNSETIFF, &request) != 0) {
+    GTEST_SKIP() << "cannot create a TAP device";
+  }
+  run_ip("link set trip up");
+  const SubstationConfig station = make_test_station();
+  const Equipment equipment = open_equipment(
+      {.substation = station,
+       .equipment = {.simulated = SimulatedEquipmentConfig{.distributor_address = "127.0.0.1:9"},
+                     .goose_trips = GooseTripConfig{
+                         .interface = "trip", .gocb_ref = "trips", .dat_set = "trips", .go_id = "trips"}}});
+  const auto measure_detection_time = [&](int has_carrier) {
+    const Duration start = read_monotonic_time();
+    EXPECT_EQ(::ioctl(device.get(), TUNSETCARRIER, &has_carrier), 0);
+    EXPECT_TRUE(wait_until([&] {
+      equipment.breaker_driver->trip_breaker(station.terminals[0].id, read_system_time());
+      equipment.goose_publisher->process_events(read_system_time());
+      return equipment.breaker_driver->has_failed_output() == (has_carrier == 0);
+    }));
+    return read_monotonic_time() - start;
+  };
+  measure_detection_time(0);
+  // The median tolerates stalls of the host, and the link events of other namespaces, which shorten the kernel's delay.
+  std::array<Duration, 9> detection_times{};
+  for (Duration& time : detection_times) {
+    measure_detection_time(1);
+    time = measure_detection_time(0);
+  }
+  std::ranges::sort(detection_times);
+  EXPECT_LT(to_milliseconds(detection_times[detection_times.size() / 2]), 200);
 }
 
 TEST_F(PacketSocketTest, BothEndsBindToAnInterfaceThatIsCreatedAgain) {

@@ -137,6 +137,20 @@ void GoosePositionSource::Subscription::expire_value(Timestamp now) {
   }
 }
 
+std::uint64_t GoosePositionSource::Subscription::compute_signal_digest() const {
+  const auto format_optional = [](const auto& value) { return value ? std::to_string(*value) : ""; };
+  return std::hash<std::string>()(fmt::format("{} {} {} {} {}", input.gocb_ref, input.entry_index,
+                                              format_optional(input.quality_index), format_optional(input.conf_rev),
+                                              trip_input_mask != 0));
+}
+
+std::optional<bool> GoosePositionSource::Subscription::find_value(Tick tick, Timestamp now) const {
+  if (restored && tick < first_received_at) {
+    return restored->is_expired(tick, now) ? std::nullopt : std::optional(restored->is_open);
+  }
+  return tick > expires_at || now < received_at ? std::nullopt : is_open_at_tick;
+}
+
 void GoosePositionSource::Subscription::apply_changes(Tick tick) {
   while (!pending_changes.empty() && pending_changes.front().received_at <= tick) {
     is_open_at_tick = pending_changes.front().is_open;
@@ -186,6 +200,7 @@ void GoosePositionSource::on_frame(ByteSpan frame, Timestamp received_at) {
       if (subscription.is_expired(received_at)) {
         subscription.expire_value(received_at);
       }
+      subscription.first_received_at = std::min(subscription.first_received_at, received_at);
       subscription.received_at = received_at;
       subscription.expires_at = received_at + pdu->time_allowed_to_live_ms * 1ms;
       subscription.changed_at = pdu->t;
@@ -204,42 +219,75 @@ const Measurement* GoosePositionSource::read_measurement(Timestamp now) {
   measurement_ = *measurement;
   for (Subscription& subscription : subscriptions_) {
     subscription.apply_changes(measurement_.tick);
-    const bool has_position = subscription.is_open_at_tick.has_value() &&
-                              measurement_.tick <= subscription.expires_at && now >= subscription.received_at;
-    if (subscription.trip_input_mask != 0) {
-      add_trip_input(subscription, has_position);
-      continue;
-    }
-    const bool is_open = has_position && *subscription.is_open_at_tick;
-    for (std::size_t index = 0; index < subscription.disconnector_masks.size(); ++index) {
-      const std::uint8_t mask = subscription.disconnector_masks[index];
-      TerminalMeasurement& terminal = measurement_.terminals[index];
-      terminal.open_disconnectors = (terminal.open_disconnectors & ~mask) | (is_open ? mask : 0);
-      terminal.unknown_disconnectors = (terminal.unknown_disconnectors & ~mask) | (has_position ? 0 : mask);
-    }
-    if (!subscription.input.disconnector) {
-      TerminalMeasurement& terminal = measurement_.terminals[subscription.terminal_index];
-      terminal.has_position = has_position;
-      terminal.is_breaker_closed = !is_open;
-    }
+    write_input(subscription, subscription.find_value(measurement_.tick, now), measurement_);
   }
   return &measurement_;
 }
 
-void GoosePositionSource::add_trip_input(const Subscription& subscription, bool is_valid) {
-  TripInputs& inputs = measurement_.terminals[subscription.terminal_index].trip_inputs;
-  const std::uint8_t mask = subscription.trip_input_mask;
-  const bool is_true = is_valid && subscription.is_open_at_tick == false;
-  inputs.configured |= mask;
-  inputs.valid = is_valid ? inputs.valid | mask : inputs.valid & ~mask;
-  inputs.asserted = is_true ? inputs.asserted | mask : inputs.asserted & ~mask;
+void GoosePositionSource::write_input(const Subscription& subscription, std::optional<bool> is_open,
+                                      Measurement& measurement) {
+  const auto set_bits = [](std::uint8_t& bits, std::uint8_t mask, bool value) {
+    bits = value ? bits | mask : bits & ~mask;
+  };
+  if (const std::uint8_t mask = subscription.trip_input_mask; mask != 0) {
+    TripInputs& inputs = measurement.terminals[subscription.terminal_index].trip_inputs;
+    inputs.configured |= mask;
+    set_bits(inputs.valid, mask, is_open.has_value());
+    set_bits(inputs.asserted, mask, is_open == false);
+    return;
+  }
+  for (std::size_t index = 0; index < subscription.disconnector_masks.size(); ++index) {
+    TerminalMeasurement& terminal = measurement.terminals[index];
+    set_bits(terminal.open_disconnectors, subscription.disconnector_masks[index], is_open == true);
+    set_bits(terminal.unknown_disconnectors, subscription.disconnector_masks[index], !is_open.has_value());
+  }
+  if (!subscription.input.disconnector) {
+    TerminalMeasurement& terminal = measurement.terminals[subscription.terminal_index];
+    terminal.has_position = is_open.has_value();
+    terminal.is_breaker_closed = is_open != true;
+  }
 }
 
 bool GoosePositionSource::has_failed_input(Timestamp now) const {
   return source_->has_failed_input(now) || std::ranges::any_of(subscriptions_, [&](const Subscription& subscription) {
+           if (subscription.restored && subscription.first_received_at == kNever) {
+             return subscription.restored->is_expired(now, now);
+           }
            return subscription.is_expired(now) ||
                   (!subscription.is_open.has_value() && now > subscription.travel_deadline);
          });
+}
+
+std::vector<InputState> GoosePositionSource::make_snapshot() const {
+  std::vector<InputState> states;
+  for (const Subscription& subscription : subscriptions_) {
+    if (subscription.restored && subscription.first_received_at == kNever) {
+      states.push_back(*subscription.restored);
+    } else if (subscription.is_open_at_tick.has_value()) {
+      // The replacement has received the pending changes too, unless the measurement source is silent.
+      const auto& changes = subscription.pending_changes;
+      states.push_back({subscription.compute_signal_digest(), *subscription.is_open_at_tick, subscription.received_at,
+                        changes.empty() ? subscription.expires_at : changes.front().received_at});
+    }
+  }
+  return states;
+}
+
+void GoosePositionSource::restore_snapshot(std::span<const InputState> states) {
+  for (Subscription& subscription : subscriptions_) {
+    if (const auto state = std::ranges::find(states, subscription.compute_signal_digest(), &InputState::signal_digest);
+        state != states.end()) {
+      subscription.restored = *state;
+    }
+  }
+}
+
+void GoosePositionSource::add_restored_inputs(Measurement& measurement, Timestamp now) const {
+  for (const Subscription& subscription : subscriptions_) {
+    if (subscription.restored && measurement.tick < subscription.first_received_at) {
+      write_input(subscription, subscription.find_value(measurement.tick, now), measurement);
+    }
+  }
 }
 
 }  // namespace wabp

@@ -4,6 +4,7 @@
 
 #include "common/core/config.hpp"
 #include "common/core/equipment_ports.hpp"
+#include "common/core/input_state.hpp"
 #include "platform/adapters/iec61850/frame_handler.hpp"
 #include "platform/adapters/iec61850/goose.hpp"
 #include "platform/config/equipment_config.hpp"
@@ -24,6 +25,13 @@ class GoosePositionSource final : public MeasurementSource, public FrameHandler 
   const Measurement* read_measurement(Timestamp now) override;
   Timestamp get_wakeup_time(Tick required_tick) const override { return source_->get_wakeup_time(required_tick); }
   bool has_failed_input(Timestamp now) const override;
+
+  /// Returns the inputs that were valid in the latest measurement.
+  std::vector<InputState> make_snapshot() const;
+  /// Each input takes its value from `states` until its own first message, which may be a minute away.
+  void restore_snapshot(std::span<const InputState> states);
+  /// Adds the values of restore_snapshot() to a `measurement` that was read before that call.
+  void add_restored_inputs(Measurement& measurement, Timestamp now) const;
 
  private:
   struct ValueChange {
@@ -55,7 +63,13 @@ class GoosePositionSource final : public MeasurementSource, public FrameHandler 
     Timestamp travel_deadline;
     /// Of the first usable message. In another layout, the indices of `input` may select another signal.
     std::optional<std::size_t> layout_digest;
+    Timestamp first_received_at = kNever;
+    /// From the replaced process. It holds before `first_received_at`.
+    std::optional<InputState> restored;
 
+    std::uint64_t compute_signal_digest() const;
+    /// Returns `is_open` as of `tick`, which apply_changes() must have had.
+    std::optional<bool> find_value(Tick tick, Timestamp now) const;
     /// Also true after a backward clock step, which leaves the age of the last message unknown.
     bool is_expired(Timestamp now) const;
     bool is_newer(const GoosePdu& pdu) const;
@@ -67,7 +81,7 @@ class GoosePositionSource final : public MeasurementSource, public FrameHandler 
     void apply_changes(Tick tick);
   };
 
-  void add_trip_input(const Subscription& subscription, bool is_valid);
+  static void write_input(const Subscription& subscription, std::optional<bool> is_open, Measurement& measurement);
 
   std::shared_ptr<MeasurementSource> source_;
   std::vector<Subscription> subscriptions_;

@@ -23,6 +23,7 @@ class PacketSocket {
   /// Binds the socket again if its interface has been created anew, as by a reload of its driver. Returns whether it
   /// did.
   bool rebind_interface() const;
+  /// Can follow a loss of the carrier up to 1 s late; see CarrierMonitor.
   bool has_carrier() const;
   /// Returns false if the kernel did not take the frame, or if the interface has no carrier.
   bool send_frame(ByteSpan frame) const;

@@ -14,6 +14,9 @@ constexpr double kRecoveryNoiseMultiple = 4;
 /// A core that is still open reads less than this share of the other core's norm.
 constexpr double kMinRepairedNormRatio = 0.8;
 constexpr int kRefutationTickCount = 8;
+/// After an interruption, the phasor of a saturated core reaches 0 first, but by less time and beside less current.
+constexpr int kMissedCurrentTickCount = 20;
+constexpr double kMissedCurrentNoiseMultiple = 10;
 /// No instrument reads this much. The limit also rejects values that are not finite.
 constexpr double kMaxCoreReadingPu = 1e6;
 constexpr CoreMeasurement kNoReading;
@@ -57,7 +60,22 @@ bool CtMonitor::add_measurement(const TerminalMeasurement& measurement, const Vo
     preferred_core_ = 1 - *excluded_core_;
     last_unequal_ticks_.fill(tick_);
   }
+  detect_missed_current();
   return !unusable_cores.all();
+}
+
+void CtMonitor::detect_missed_current() {
+  bool has_missed_current = false;
+  for (std::size_t phase = 0; has_disagreement_ && !unusable_core_ && phase < failed_phases_.size(); ++phase) {
+    has_missed_current |= cores_[1 - preferred_core_].get_phase_magnitude(phase) < noise_pu_ &&
+                          cores_[preferred_core_].get_phase_magnitude(phase) > kMissedCurrentNoiseMultiple * noise_pu_;
+  }
+  missed_current_count_ = has_missed_current ? std::min(missed_current_count_ + 1, kMissedCurrentTickCount) : 0;
+  if (missed_current_count_ == kMissedCurrentTickCount) {
+    suspected_open_core_ = 1 - preferred_core_;
+  } else if (failed_phases_.none()) {
+    suspected_open_core_.reset();
+  }
 }
 
 /// A core refuted during a fault may only have saturated, so a change of the other core may be the CT's only failure.
@@ -211,7 +229,14 @@ void CtMonitor::select_core(std::optional<std::size_t> balanced_core, bool is_co
 
 std::optional<std::size_t> CtMonitor::find_failed_core() const {
   const bool is_standing = has_disagreement_ && tick_ > disagreement_start_ + kMaxFaultDuration;
-  return is_standing ? std::optional(1 - preferred_core_) : unusable_core_;
+  if (is_standing) {
+    return 1 - preferred_core_;
+  }
+  return unusable_core_ ? unusable_core_ : suspected_open_core_;
+}
+
+std::optional<std::size_t> CtMonitor::find_rejected_core() const {
+  return has_disagreement_ || excluded_core_ ? std::optional(1 - preferred_core_) : find_failed_core();
 }
 
 PhaseSet CtMonitor::find_matching_phases() const { return find_recovered_phases(tick_, last_unequal_ticks_); }

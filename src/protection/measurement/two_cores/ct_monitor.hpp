@@ -46,8 +46,10 @@ class CtMonitor {
   bool has_single_core() const { return excluded_core_.has_value(); }
   /// Returns how far the cores differ if that is within their accuracy, and otherwise 0.
   double get_tolerated_difference() const { return has_disagreement_ || excluded_core_ ? 0 : difference_pu_; }
-  /// Returns a core that is out of use, or that has long disagreed with the preferred one.
+  /// Returns a core that is out of use, that has long disagreed with the preferred one, or that has missed a current.
   std::optional<std::size_t> find_failed_core() const;
+  /// Returns the core that is not preferred in the present disagreement, or else the failed one.
+  std::optional<std::size_t> find_rejected_core() const;
 
   /// Returns the phases in which both cores have read the same current for a cycle, apart from its sign.
   PhaseSet find_matching_phases() const;
@@ -58,6 +60,7 @@ class CtMonitor {
   std::optional<std::size_t> find_changed_core() const;
   bool may_be_in_fault() const;
   void withdraw_refutation();
+  void detect_missed_current();
   void compare_increments(const VoltageMonitor& voltage);
   void compare_cores(const VoltageMonitor& voltage);
 
@@ -77,6 +80,10 @@ class CtMonitor {
   Tick refutable_from_;
   /// `unusable_core_`, or else `refuted_core_` once that is confirmed.
   std::optional<std::size_t> excluded_core_;
+  /// A core that has read nothing of a large current, until both agree under load. It only raises the alarm, because
+  /// a line without load cannot show a repair.
+  std::optional<std::size_t> suspected_open_core_;
+  int missed_current_count_ = 0;
   double difference_pu_ = 0;
   bool has_disagreement_ = false;
   /// The present disagreement: its first and last tick, and whether a fault may have accompanied it.

@@ -332,6 +332,10 @@ std::optional<std::size_t> TwoCoreSupervisor::find_failed_core(std::size_t posit
   return terminals_[position].reading.is_metered ? cts_[position].find_failed_core() : std::nullopt;
 }
 
+std::optional<std::size_t> TwoCoreSupervisor::find_rejected_core(std::size_t position) const {
+  return terminals_[position].reading.is_metered ? cts_[position].find_rejected_core() : std::nullopt;
+}
+
 /// Each sign of linearity can mislead: equal cores saturate alike, the errors of two CTs can cancel in the bus sum, and
 /// an open core is undistorted. Two of the three must hold.
 PhaseSet TwoCoreSupervisor::find_linear_phases(const CtMonitor& ct) const {
