@@ -41,8 +41,6 @@ void MasterAuthority::review_lease(Timestamp now) {
   // Once a host loss is late anyway, a lease below the longest only lapses more often.
   const bool needs_longest_lease = get_delay_tail() > kNoisyTail && !is_handover_timely(timeout);
   requested_timeout_ = std::max(needs_longest_lease ? max_timeout : std::min(timeout, max_timeout), Duration{});
-  // Keeps the lease at 3 ms unless the settings are longer.
-  requested_timeout_ = std::min(requested_timeout_, AuthoritySettings{}.failure_timeout);
   // The next bid's claim must cover the bid interval, which may have grown.
   renew_watchdog_lease(now, is_area_disturbed_);
 }
