@@ -8,9 +8,6 @@
  *
  * With MAX_GRANT_LENGTH above 2, the masters request any length up to that, anew in each of the first rounds.
  *
- * With SPECULATION, fault notices make each witness switch at no cost to FAILURE_BUDGET, in any of the first rounds and
- * whether or not the other witnesses do.
- *
  * With UNEQUAL_LEADS, the epochs of one master are three rounds ahead, which no other node learns. Only exclusion holds.
  *
  * Each SKIP_ macro removes one rule and must make an assertion fail.
@@ -59,7 +56,6 @@ bool is_witness_dead, is_witness_faulty;
 bool is_paused[2];
 byte highest_held_epoch;
 bool has_two_holders, has_epoch_fallen, has_holder;
-bool is_speculating;
 byte w, m;
 hidden byte selected, held_epoch, offset;
 
@@ -138,8 +134,6 @@ inline update_grant(extension) {
      WITNESS.is_confirmed = false;
 #ifdef SKIP_GRANT_EXPIRY
      WITNESS.grant.until = now;
-#elif defined(SKIP_SPECULATIVE_EXPIRY)
-     WITNESS.grant.until = (is_speculating -> now : WITNESS.grant.until);
 #endif
      SET_GRANT(WITNESS.grant, BID.epoch, MAX(WITNESS.grant.until, now), now + requested_length,
                MAX(WITNESS.grant.highest_epoch, BID.epoch))
@@ -174,17 +168,6 @@ inline run_witness() {
   :: d_step { select_master(); update_grant(requested_length) }
   :: inject_failure(); d_step { select_master(); update_grant(GRANT_LENGTH - 1) }
   :: inject_failure(); d_step { selected = 1 - GRANTEE; update_grant(requested_length) }
-#ifdef SPECULATION
-  /* BidArbiter::is_speculation_due */
-  :: d_step {
-       now <= FAILURE_ROUNDS && IS_BIDDING(1 - GRANTEE) && !WITNESS.bids[1 - GRANTEE].holds_authority &&
-       WITNESS.bids[1 - GRANTEE].epoch > WITNESS.grant.highest_epoch ->
-       selected = 1 - GRANTEE;
-       is_speculating = true;
-       update_grant(requested_length);
-       is_speculating = false
-     }
-#endif
   fi;
   for (m : 0 .. 1) {
     if

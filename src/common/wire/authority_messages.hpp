@@ -33,17 +33,8 @@ struct WitnessSet {
 };
 
 /// Why an epoch started.
-enum class HandoverCause : std::uint8_t {
-  startup,
-  holder_silent,
-  no_holder,
-  planned,
-  lease_lapsed,
-  witnesses_lost,
-  speculative
-};
-BOOST_DESCRIBE_ENUM(HandoverCause, startup, holder_silent, no_holder, planned, lease_lapsed, witnesses_lost,
-                    speculative)
+enum class HandoverCause : std::uint8_t { startup, holder_silent, no_holder, planned, lease_lapsed, witnesses_lost };
+BOOST_DESCRIBE_ENUM(HandoverCause, startup, holder_silent, no_holder, planned, lease_lapsed, witnesses_lost)
 
 /// The substations that exchange messages with one master, and their one-way delays.
 struct Connectivity {
@@ -81,8 +72,6 @@ struct Bid {
   bool has_stepped_down = false;
   /// Requests GrantTags.
   bool needs_tags = false;
-  /// `requested_timeout` is too long for a timely handover, so the witness should hand over at each FaultNotice.
-  bool requests_speculation = false;
   /// From the receiver to the sender.
   Duration witness_delay{};
   Connectivity connectivity;
@@ -177,8 +166,6 @@ struct MembershipProposal {
   std::optional<Duration> majority_delay;
   /// Between the sender and a receiving substation.
   CommandObstacle obstacle = CommandObstacle::none;
-  /// See Bid::requests_speculation. A substation sends a FaultNotice only while a master sets it.
-  bool requests_speculation = false;
 
   /// Returns whether the sender may change the witnesses of a holder, because only the sender can protect the area.
   bool overrides_holder(bool does_holder_reach_majority) const { return majority_delay && !does_holder_reach_majority; }
@@ -238,17 +225,8 @@ struct EpochReport {
   EpochKnowledge knowledge;
 };
 
-/// From a substation to each witness: a record that it has just measured may complete a decision. Requests the grants
-/// that could release it, for `targets`.
-struct FaultNotice {
-  static constexpr std::uint8_t kTypeCode = 41;
-  AreaId area{};
-  /// The substations that such a decision would command.
-  StaticVector<NodeId, kMaxStagedTargets> targets;
-};
-
 /// Every alternative has the field `area`.
 using AuthorityMessage = std::variant<Bid, Grant, Probe, GrantTags, MembershipProposal, MembershipLease,
-                                      PeerGrantRequest, PeerGrant, EpochReport, FaultNotice>;
+                                      PeerGrantRequest, PeerGrant, EpochReport>;
 
 }  // namespace wabp

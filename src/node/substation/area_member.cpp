@@ -87,9 +87,6 @@ void AreaMember::on_records(Tick tick, std::span<const TerminalRecord> records, 
   if (std::ranges::none_of(records, &TerminalRecord::is_unmeasured)) {
     coverage_reporter_.on_measurement(tick);
   }
-  if (authority_.is_speculation_requested(now)) {
-    authority_.queue_fault_notice(as_span(fault_anticipator_.find_due_targets(tick, records)));
-  }
   refusal_reporter_.on_records(tick, records);
   failure_initiator_.on_tick(tick, now);
 }

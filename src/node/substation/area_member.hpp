@@ -2,7 +2,6 @@
 
 #include "common/wire/network_monitor.hpp"
 #include "node/substation/dry_run_executor.hpp"
-#include "node/substation/fault_anticipator.hpp"
 #include "node/substation/frame_sender.hpp"
 #include "node/substation/refusal_reporter.hpp"
 #include "node/substation/substation_snapshot.hpp"
@@ -80,7 +79,6 @@ class AreaMember {
   CoverageReporter coverage_reporter_;
   RefusalReporter refusal_reporter_;
   FrameSender frame_sender_;
-  FaultAnticipator fault_anticipator_{station_, zones_};
   AuditCopyReceiver audit_copy_receiver_{area_.id, station_.log, station_.endpoint};
   NetworkMonitor networks_{station_.config.id, area_, station_.endpoint.get_transport()};
   /// A replacement process raises Alarm::no_holder only after this.

@@ -13,26 +13,8 @@ constexpr Duration kJitterAllowance = 1ms;
 /// From a fault's inception until the notice of its staged decision arrives: the pickup and two paths.
 constexpr Duration kMaxNoticeDelay = 30ms;
 
-/// The notices that the substations near one fault send lie within this time.
-constexpr Duration kNoticeSpread = 14ms;
-/// The witnesses start the grants of one speculative handover within this time.
-constexpr Duration kSpeculativeStartSpread = 10ms;
-/// From a fault notice until a master on the longest usual path has decided, and its next bid has arrived.
-constexpr Duration kNoticeLifetime = 20ms;
-
 Duration get_extra_delay(const BidArbiter::Bidder& standby, const BidArbiter::Bidder& holder) {
   return standby.bid.connectivity.mean_delay - holder.bid.connectivity.mean_delay;
-}
-
-/// Returns whether `standby` would protect the area about as well as `holder`, so that it may take over needlessly.
-bool is_equivalent(const BidArbiter::Bidder& standby, const BidArbiter::Bidder& holder) {
-  const Connectivity& connectivity = standby.bid.connectivity;
-  const Duration extra_round_trip =
-      get_extra_delay(standby, holder) + connectivity.mean_outbound_delay - holder.bid.connectivity.mean_outbound_delay;
-  return !standby.bid.has_stepped_down && extra_round_trip < 2 * kMinDelayAdvantage &&
-         connectivity.substation_count >= holder.bid.connectivity.count_with_margin &&
-         connectivity.mismatch_count <= holder.bid.connectivity.mismatch_count &&
-         2 * (connectivity.late_count - holder.bid.connectivity.late_count) <= connectivity.substation_count;
 }
 
 }  // namespace
@@ -57,14 +39,8 @@ void BidArbiter::record_bid(const Envelope& envelope, const Bid& bid) {
 
 void BidArbiter::record_disturbance(Timestamp now) { disturbed_at_ = now; }
 
-void BidArbiter::record_fault_notice(Timestamp sent_at) {
-  if (sent_at > noticed_at_ + kNoticeSpread) {
-    noticed_at_ = sent_at;
-  }
-}
-
 void BidArbiter::clear_bids() {
-  disturbed_at_ = noticed_at_ = {};
+  disturbed_at_ = {};
   bidders_ = {};
 }
 
@@ -83,14 +59,6 @@ Timestamp BidArbiter::compute_grant_end(std::size_t master_index) const {
   Timestamp end = std::max(earliest_end, arrival + get_grant_margin(settings, holder.bid.requested_timeout));
   if (!is_bidding(1 - master_index, holder.received_at)) {
     return end;
-  }
-  if (holder.bid.requests_speculation) {
-    Timestamp limit = holder.received_at + get_speculative_grant_length(area_);
-    if (is_timeout_shortened(holder, standby)) {
-      limit = std::min(limit, noticed_at_ + kNoticeLifetime);
-    }
-    limit += std::max(get_extra_delay(standby, holder), Duration{});
-    return std::clamp(limit, arrival + std::max(settings.grant_margin, settings.failure_timeout), end);
   }
   // The age of the oldest decision that the standby has not yet announced and that the holder may not have commanded.
   const Duration max_decision_age = std::min(
@@ -127,17 +95,12 @@ BidArbiter::Selection BidArbiter::select_master(const GrantRun& run, Timestamp d
   if (grantee.bid.is_final && grantee.bid.until <= run.grant.until) {
     return {standby_index, HandoverCause::planned};
   }
-  // After a speculative switch, the previous holder still claims authority until the other witnesses' grants end.
-  const Duration start_spread = run.grant.cause == HandoverCause::speculative ? kSpeculativeStartSpread : Duration{};
-  const bool has_standby_quorum = standby.bid.holds_authority && standby.sent_at > run.grant.from + start_spread &&
+  const bool has_standby_quorum = standby.bid.holds_authority && standby.sent_at > run.grant.from &&
                                   standby.claimed_at > grantee.claimed_at &&
                                   drained_until < standby.claimed_at + get_timeout(standby);
   if (has_standby_quorum || drained_until >= get_failure_deadline(run) ||
       has_idle_timeout_expired(run, drained_until)) {
     return {standby_index, HandoverCause::holder_silent};
-  }
-  if (is_speculation_due(run, drained_until)) {
-    return {standby_index, HandoverCause::speculative};
   }
   const Timestamp vacant_since = std::max({grantee.claimed_at, standby.claimed_at, run.switched_at});
   if (standby_index == 0 && drained_until >= vacant_since + kVacancyTimeout + 2 * grantee.bid.witness_delay) {
@@ -150,9 +113,6 @@ Timestamp BidArbiter::get_failure_deadline(const GrantRun& run) const {
   const Bidder& holder = bidders_[get_master_index(run.grant.epoch)];
   const Bidder& standby = bidders_[1 - get_master_index(run.grant.epoch)];
   const Duration timeout = get_timeout(holder);
-  if (run.is_claimed && is_timeout_shortened(holder, standby) && standby.received_at > holder.received_at) {
-    return holder.received_at + get_speculative_bid_interval(area_) + area_.authority.failure_timeout;
-  }
   // Silence of both masters indicates a failure of this witness's own links.
   if (!run.is_claimed || standby.received_at < holder.claimed_at + timeout / 2) {
     return kNever;
@@ -171,20 +131,6 @@ Timestamp BidArbiter::get_failure_deadline(const GrantRun& run) const {
     return holder.claimed_at + timeout + slack;
   }
   return extra_delay >= kMinDelayAdvantage ? holder.claimed_at + timeout + std::max(slack, kMinDelayAdvantage) : kNever;
-}
-
-bool BidArbiter::is_speculation_due(const GrantRun& run, Timestamp drained_until) const {
-  const Bidder& holder = bidders_[get_master_index(run.grant.epoch)];
-  const Bidder& standby = bidders_[1 - get_master_index(run.grant.epoch)];
-  const bool is_notice_open = noticed_at_ > run.switched_at && drained_until < noticed_at_ + kNoticeLifetime;
-  // The previous holder bids a higher epoch once its term has ended.
-  return is_notice_open && holder.bid.requests_speculation && is_equivalent(standby, holder) &&
-         !standby.bid.holds_authority && standby.bid.epoch > run.grant.highest_epoch;
-}
-
-bool BidArbiter::is_timeout_shortened(const Bidder& holder, const Bidder& standby) const {
-  return holder.bid.requests_speculation && holder.received_at < noticed_at_ + kNoticeLifetime &&
-         !is_equivalent(standby, holder);
 }
 
 bool BidArbiter::has_idle_timeout_expired(const GrantRun& run, Timestamp drained_until) const {

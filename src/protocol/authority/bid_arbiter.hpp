@@ -44,7 +44,6 @@ class BidArbiter {
   void record_bid(const Envelope& envelope, const Bid& bid);
   /// Notes that the substation's own measurements suggest a new fault in the area.
   void record_disturbance(Timestamp now);
-  void record_fault_notice(Timestamp sent_at);
   void clear_bids();
 
   const Bidder& get_bidder(std::size_t master_index) const { return bidders_[master_index]; }
@@ -60,16 +59,11 @@ class BidArbiter {
 
  private:
   Duration get_timeout(const Bidder& bidder) const;
-  bool is_speculation_due(const GrantRun& run, Timestamp drained_until) const;
-  /// Returns whether a fault is open whose decision `standby` gets to deliver only if `holder` falls silent.
-  bool is_timeout_shortened(const Bidder& holder, const Bidder& standby) const;
   bool has_idle_timeout_expired(const GrantRun& run, Timestamp drained_until) const;
 
   const AreaConfig& area_;
   std::array<Bidder, 2> bidders_;
   Timestamp disturbed_at_;
-  /// The send time of the first FaultNotice that arrived for the latest fault.
-  Timestamp noticed_at_;
 };
 
 }  // namespace wabp

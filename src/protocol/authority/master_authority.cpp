@@ -409,10 +409,6 @@ void MasterAuthority::send_bids(Timestamp now) {
   was_replaceable_holder_ = is_latest_holder() && can_peer_take_over_;
   const bool is_urgent = !staged_targets_.empty() || is_holding(now) || is_granted_by_any(now);
   next_bid_at_ = now + (is_urgent ? get_bid_interval() : get_idle_bid_interval(area_.authority));
-  if (requests_speculation_ && is_holding(now)) {
-    // The next epoch's bid lets the witnesses hand back for the next fault.
-    next_bid_at_ = std::min(next_bid_at_, get_held_until());
-  }
 }
 
 void MasterAuthority::send_membership_proposals(Timestamp now) {
@@ -451,7 +447,6 @@ Bid MasterAuthority::make_bid(Timestamp now) const {
           .holds_authority = is_holding(now),
           .is_final = until == leader_term_.get_planned_end(),
           .has_stepped_down = stepped_down_epoch_.has_value(),
-          .requests_speculation = requests_speculation_,
           .connectivity = connectivity_,
           .witnesses = membership_.get_witnesses(),
           .requested_timeout = requested_timeout_};
@@ -474,9 +469,7 @@ MembershipProposal MasterAuthority::make_membership_proposal(Timestamp now) cons
           now + kWitnessLeaseLength,
           get_held_epoch(now).value_or(Epoch{}),
           EpochProof{},
-          majority_delay_,
-          CommandObstacle::none,
-          requests_speculation_};
+          majority_delay_};
 }
 
 bool MasterAuthority::is_peer_healthy(Timestamp now) const {

@@ -139,8 +139,6 @@ class MasterAuthority {
   void record_stall(Timestamp now);
   void review_lease(Timestamp now);
   Duration get_delay_tail() const { return std::max(round_trip_tail_.get_tail(), stall_tail_.get_tail()); }
-  /// Returns whether a handover at a FaultNotice could meet the deadline.
-  bool can_speculate(Timestamp now) const;
   /// Grows with the requested timeout, up to the idle interval.
   Duration get_bid_interval() const;
   Duration compute_quorum_round_trip() const;
@@ -199,8 +197,6 @@ class MasterAuthority {
   RecentDelay peer_outbound_delay_;
   bool is_healthy_ = false;
   bool is_bidding_ = false;
-  /// See Bid::requests_speculation.
-  bool requests_speculation_ = false;
   bool is_peer_available_ = false;
   /// The peer is available, and reaches each substation that this master reaches.
   bool can_peer_take_over_ = false;

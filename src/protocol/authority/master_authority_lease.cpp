@@ -9,8 +9,6 @@ namespace {
 constexpr Duration kNoisyTail = 2ms;
 /// Bids more frequent than this only load a host that is already slow.
 constexpr int kBidsPerRequestedTimeout = 6;
-/// Under speculation no deadline depends on the timeouts, so they are long enough for most stalls.
-constexpr Duration kMinSpeculativeTimeout = 12ms;
 
 /// A small tail is jitter, which is bounded. Stalls and queues are often over twice as long as their tail.
 Duration compute_timeout(Duration tail) { return std::max(2 * tail, 3 * tail - kNoisyTail); }
@@ -39,26 +37,15 @@ void MasterAuthority::review_lease(Timestamp now) {
   stall_tail_.expire_tail(now);
   // After a crash, the witnesses' grants must end before the watchdog's does.
   const Duration max_timeout = get_max_grant_length(area_) - kMarginAboveTimeout - compute_quorum_round_trip();
-  requests_speculation_ = get_delay_tail() > kNoisyTail && can_speculate(now);
-  const Duration min_timeout = requests_speculation_ ? kMinSpeculativeTimeout : Duration{};
-  requested_timeout_ = std::max(std::min(std::max(compute_timeout(get_delay_tail()), min_timeout), max_timeout), 0ns);
+  const Duration timeout = compute_timeout(get_delay_tail());
+  // Once a host loss is late anyway, a lease below the longest only lapses more often.
+  const bool needs_longest_lease = get_delay_tail() > kNoisyTail && !is_handover_timely(timeout);
+  requested_timeout_ = std::max(needs_longest_lease ? max_timeout : std::min(timeout, max_timeout), Duration{});
   // The next bid's claim must cover the bid interval, which may have grown.
   renew_watchdog_lease(now, is_area_disturbed_);
 }
 
-bool MasterAuthority::can_speculate(Timestamp now) const {
-  const Duration deadline = area_.timing.command_deadline;
-  const Duration peer_delay = witness_links_.compute_max_value(
-      now, [](const WitnessLink& link) { return link.answer.peer_bid.value_or(PeerBid{}).connectivity.mean_delay; });
-  // Longer settings ask for fewer handovers, and longer paths would leave the grants no margin.
-  return 3 * std::max(area_.authority.grant_margin, area_.authority.failure_timeout) <= deadline &&
-         3 * std::min(connectivity_.mean_delay, peer_delay) <= 2 * deadline;
-}
-
 Duration MasterAuthority::get_bid_interval() const {
-  if (requests_speculation_) {
-    return get_speculative_bid_interval(area_);
-  }
   return std::clamp(requested_timeout_ / kBidsPerRequestedTimeout, area_.authority.bid_interval,
                     get_idle_bid_interval(area_.authority));
 }
@@ -87,13 +74,7 @@ Duration MasterAuthority::get_stall_threshold() const {
 LeaseStatus MasterAuthority::get_lease_status(Timestamp now) const {
   const AuthoritySettings& settings = area_.authority;
   const Duration timeout = get_failure_timeout(settings, requested_timeout_);
-  const Duration handover_time = compute_quorum_round_trip() + timeout + get_release_allowance(settings);
-  const Duration margin = get_grant_margin(settings, requested_timeout_);
-  if (requests_speculation_ && is_peer_healthy(now)) {
-    const Duration speculative_margin = get_speculative_grant_length(area_) - compute_quorum_round_trip() / 2;
-    return {std::clamp(speculative_margin, settings.grant_margin, margin), timeout, true};
-  }
-  return {margin, timeout, is_peer_healthy(now) && handover_time <= area_.timing.command_deadline};
+  return {get_grant_margin(settings, requested_timeout_), timeout, is_peer_healthy(now) && is_handover_timely(timeout)};
 }
 
 }  // namespace wabp

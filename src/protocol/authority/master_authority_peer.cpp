@@ -61,9 +61,7 @@ bool MasterAuthority::commit_until(Timestamp deadline) {
 }
 
 bool MasterAuthority::may_revoke_on_stall() const {
-  // A revoked master cannot bid for 40 ms, in which no speculative handover is possible.
-  return is_area_disturbed_ && !is_peer_silent_ &&
-         (is_deciding_ ? is_peer_available_ : can_peer_take_over_ && !requests_speculation_);
+  return is_area_disturbed_ && !is_peer_silent_ && (is_deciding_ ? is_peer_available_ : can_peer_take_over_);
 }
 
 void MasterAuthority::retire_epoch() {

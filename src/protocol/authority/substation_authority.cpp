@@ -31,10 +31,6 @@ void SubstationAuthority::on_message(const Envelope& envelope, const AuthorityMe
   if (!is_master(area_, envelope.sender)) {
     if (const auto* grant = std::get_if<Grant>(&message)) {
       on_grant(envelope.sender, *grant, now);
-    } else if (const auto* notice = std::get_if<FaultNotice>(&message);
-               notice != nullptr && is_served(area_, envelope.sender) &&
-               has_witness(voter_.get_lease().witnesses, self_)) {
-      witness_.on_fault_notice(envelope, *notice);
     }
   } else if (const auto* membership_proposal = std::get_if<MembershipProposal>(&message)) {
     on_membership_proposal(envelope, *membership_proposal, now);
@@ -60,23 +56,12 @@ void SubstationAuthority::on_timer(Timestamp now, Timestamp drained_until, bool 
   if (!is_clock_good_) {
     resume_at(now);
   }
-  if (!queued_notice_.targets.empty()) {
-    send_fault_notices(now);
-  }
   witness_.on_timer(now, drained_until);
   if (const Grant& grant = witness_.get_latest_grant(); std::exchange(own_grant_until_, grant.until) < grant.until) {
     on_grant(self_, witness_.make_substation_grant(), now);
   }
   if (now >= next_grant_start_) {
     review_grants(now);
-  }
-}
-
-void SubstationAuthority::queue_fault_notice(std::span<const NodeId> targets) {
-  for (const NodeId target : targets) {
-    if (queued_notice_.targets.size() < kMaxStagedTargets && !any_of_equal(queued_notice_.targets, target)) {
-      queued_notice_.targets.push_back(target);
-    }
   }
 }
 
@@ -88,7 +73,6 @@ void SubstationAuthority::on_clock_fault(Timestamp /*now*/) {
   tallies_ = {};
   peer_leases_ = {};
   claimed_until_ = {};
-  speculation_requested_until_ = {};
   master_reports_ = {};
 }
 
@@ -169,9 +153,6 @@ void SubstationAuthority::on_membership_proposal(const Envelope& envelope,
   claimed_until_[master_index] = is_holding ? get_claim_expiry(envelope) : Timestamp{};
   master_reports_[master_index] = {membership_proposal.majority_delay.has_value(), membership_proposal.obstacle,
                                    envelope.received_at + kWitnessLeaseLength};
-  if (membership_proposal.requests_speculation) {
-    speculation_requested_until_ = envelope.received_at + kWitnessLeaseLength;
-  }
   const MasterReport& peer_report = master_reports_[1 - master_index];
   const bool is_peer_holding = !is_holding && now < claimed_until_[1 - master_index] &&
                                !membership_proposal.overrides_holder(peer_report.reaches_majority);
@@ -192,17 +173,6 @@ void SubstationAuthority::on_grant(NodeId witness, const Grant& grant, Timestamp
     tallies_[get_master_index(grant.epoch)].add_grant(witness, grant);
     review_grants(now);
   }
-}
-
-void SubstationAuthority::send_fault_notices(Timestamp now) {
-  for (const NodeId witness : voter_.get_lease().witnesses.members) {
-    if (witness == self_) {
-      witness_.on_fault_notice({.sender = self_, .sent_at = now, .received_at = now}, queued_notice_);
-    } else {
-      sender_.send_message(witness, queued_notice_, now);
-    }
-  }
-  queued_notice_.targets.clear();
 }
 
 void SubstationAuthority::resume_at(Timestamp now) {

@@ -26,9 +26,6 @@ class SubstationAuthority {
   void on_epoch_lead(Duration lead, Timestamp now);
   /// See BidArbiter::record_disturbance().
   void on_disturbance(Timestamp now) { witness_.on_disturbance(now); }
-  bool is_speculation_requested(Timestamp now) const { return now < speculation_requested_until_; }
-  /// The next on_timer() sends it, so that it follows the urgent frames.
-  void queue_fault_notice(std::span<const NodeId> targets);
   /// Returns true if `epoch` is the current epoch, or a higher one that `proof` shows to have started, and adopts it.
   bool verify_proof(Epoch epoch, const EpochProof& proof, Timestamp issued_at, Timestamp now);
   /// Adopts `epoch` and returns true if is_epoch_held().
@@ -50,7 +47,6 @@ class SubstationAuthority {
  private:
   void on_membership_proposal(const Envelope& envelope, const MembershipProposal& membership_proposal, Timestamp now);
   void on_grant(NodeId witness, const Grant& grant, Timestamp now);
-  void send_fault_notices(Timestamp now);
   void resume_at(Timestamp now);
   /// Adopts the first epoch, and schedules a timer for the start of a grant, which may release a staged decision.
   void review_grants(Timestamp now);
@@ -78,8 +74,6 @@ class SubstationAuthority {
   Timestamp voting_from_;
   Timestamp next_grant_start_ = kNever;
   Timestamp own_grant_until_;
-  Timestamp speculation_requested_until_;
-  FaultNotice queued_notice_{area_.id};
   // Indexed like AreaConfig::masters.
   std::array<GrantTally, 2> tallies_;
   /// The grant of the other master's watchdog.

@@ -40,17 +40,7 @@ inline Duration get_grant_margin(const AuthoritySettings& settings, Duration req
                   requested_timeout > settings.failure_timeout ? requested_timeout + kMarginAboveTimeout : Duration{});
 }
 
-/// Returns how long after a bid's arrival its grant ends under Bid::requests_speculation. A FaultNotice reaches the
-/// witnesses about when the frames reach the masters, so the grant then ends before the successor's deadline.
-inline Duration get_speculative_grant_length(const AreaConfig& area) { return area.timing.command_deadline - 1ms; }
-
 inline Duration get_idle_bid_interval(const AuthoritySettings& settings) { return 4 * settings.bid_interval; }
-
-/// A grant of get_speculative_grant_length() outlasts several lost bids at this interval.
-inline Duration get_speculative_bid_interval(const AreaConfig& area) {
-  return std::clamp(get_speculative_grant_length(area) / 7, area.authority.bid_interval,
-                    get_idle_bid_interval(area.authority));
-}
 
 /// Returns until when a message counts as a report that a master holds authority. A slow path does not extend it.
 inline Timestamp get_claim_expiry(const Envelope& envelope) {

@@ -14,8 +14,6 @@ constexpr Duration kMinTagsInterval = 4ms;
 /// The first grant to the targets of staged decisions is repeated against a burst of loss.
 constexpr int kGrantRepeatCount = 3;
 constexpr Duration kGrantRepeatInterval = 100us;
-/// From a fault notice until a grant could no longer reach a target before the decision's deadline.
-constexpr Duration kSubscriptionLength = 25ms;
 /// An answer is due once it extends the grant by this part of the margin: by default, for every second bid.
 constexpr int kMarginToExtensionRatio = 4;
 
@@ -38,12 +36,10 @@ Witness::Witness(const AreaConfig& area, NodeId self, const TagAuthenticator& au
   substations_.insert(substations_.end(), area.tie_substations.begin(), area.tie_substations.end());
   // The worst witness candidates are the farthest from the masters, and have the least slack.
   std::reverse(substations_.begin(), substations_.end());
-  subscribers_.reserve(substations_.size());
 }
 
 void Witness::suspend_granting() {
   run_ = {};
-  subscribers_.clear();
   arbiter_.clear_bids();
   quarantined_until_ = failure_deadline_ = next_repeat_at_ = next_broadcast_at_ = kNever;
   next_tags_at_ = lapse_ended_at_ = {};
@@ -80,21 +76,6 @@ void Witness::on_probe(const Envelope& envelope) {
   requested_at_[master_index] = requested_at_[master_index].value_or(envelope.sent_at);
 }
 
-void Witness::on_fault_notice(const Envelope& envelope, const FaultNotice& notice) {
-  const Timestamp noticed_at = std::min(envelope.sent_at, envelope.received_at);
-  arbiter_.record_fault_notice(noticed_at);
-  has_new_notice_ = true;
-  const Timestamp until = noticed_at + kSubscriptionLength;
-  for (const NodeId target : notice.targets) {
-    if (const auto subscriber = std::ranges::find(subscribers_, target, &Subscriber::substation);
-        subscriber != subscribers_.end()) {
-      subscriber->until = std::max(subscriber->until, until);
-    } else if (is_served(area_, target)) {
-      subscribers_.push_back({target, until});
-    }
-  }
-}
-
 bool Witness::is_answer_redundant(const Bid& bid) const {
   const std::size_t master_index = get_master_index(bid.epoch);
   const BidArbiter::Bidder& bidder = arbiter_.get_bidder(master_index);
@@ -119,11 +100,10 @@ void Witness::on_timer(Timestamp now, Timestamp drained_until) {
   if (now < quarantined_until_) {
     return;
   }
-  if (std::exchange(has_new_notice_, false) || is_answer_due_[0] || is_answer_due_[1] || now >= failure_deadline_) {
+  if (is_answer_due_[0] || is_answer_due_[1] || now >= failure_deadline_) {
     const Grant previous_grant = run_.grant;
     update_grant(now, drained_until);
     check_grant(previous_grant, now);
-    send_to_subscribers(now);
     const std::size_t grantee_index = get_master_index(run_.grant.epoch);
     send_answer(grantee_index, now, drained_until);
     send_answer(1 - grantee_index, now, drained_until);
@@ -204,12 +184,9 @@ void Witness::extend_run(const Bid& bid, Timestamp now) {
 void Witness::start_run(const BidArbiter::Selection& selection, Timestamp now) {
   const Bid& bid = arbiter_.get_bidder(selection.master_index).bid;
   const Timestamp from = std::max(run_.grant.until, now);
-  Timestamp horizon = compute_release_horizon(bid, from, now);
-  if (bid.holds_authority) {
-    horizon = bid.requests_speculation
-                  ? arbiter_.compute_grant_end(selection.master_index)
-                  : now + bid.witness_delay + get_grant_margin(area_.authority, bid.requested_timeout);
-  }
+  const Timestamp horizon = bid.holds_authority
+                                ? now + bid.witness_delay + get_grant_margin(area_.authority, bid.requested_timeout)
+                                : compute_release_horizon(bid, from, now);
   const Timestamp until = std::min({horizon, bid.until, now + get_max_grant_length(area_)});
   if (until <= from || (bid.epoch < run_.grant.highest_epoch && !bid.holds_authority)) {
     return;
@@ -226,8 +203,7 @@ void Witness::start_run(const BidArbiter::Selection& selection, Timestamp now) {
   run_.grant = {area_.id, bid.witnesses, bid.epoch, from, until, cause, highest_epoch};
   run_.is_confirmed = false;
   is_answer_due_[selection.master_index] = true;
-  // A speculative handover concerns only the subscribers, and the successor learns of it before its term starts.
-  next_broadcast_at_ = bid.holds_authority || cause == HandoverCause::speculative ? kNever : now;
+  next_broadcast_at_ = bid.holds_authority ? kNever : now;
   broadcast_index_ = 0;
   if (!bid.holds_authority) {
     send_to_substations(as_span(bid.staged_targets), now);
@@ -240,15 +216,6 @@ void Witness::start_run(const BidArbiter::Selection& selection, Timestamp now) {
 void Witness::send_to_staged_targets(std::size_t master_index, Timestamp now) {
   if (const Bid& bid = arbiter_.get_bidder(master_index).bid; now < bid.staged_until) {
     send_to_substations(as_span(bid.staged_targets), now);
-  }
-}
-
-void Witness::send_to_subscribers(Timestamp now) {
-  std::erase_if(subscribers_, [&](const Subscriber& subscriber) { return subscriber.until <= now; });
-  for (Subscriber& subscriber : subscribers_) {
-    if (std::exchange(subscriber.epoch, run_.grant.epoch) != run_.grant.epoch) {
-      send_to_substations({&subscriber.substation, 1}, now);
-    }
   }
 }
 

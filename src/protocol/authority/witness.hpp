@@ -20,7 +20,6 @@ class Witness {
   void set_epoch_lead(Duration lead);
   void on_bid(const Envelope& envelope, const Bid& bid);
   void on_probe(const Envelope& envelope);
-  void on_fault_notice(const Envelope& envelope, const FaultNotice& notice);
   void on_disturbance(Timestamp now) { arbiter_.record_disturbance(now); }
   void on_epoch_adopted(Epoch epoch);
   void on_timer(Timestamp now, Timestamp drained_until);
@@ -33,14 +32,6 @@ class Witness {
   bool has_issued_grant(Epoch epoch, const TaggedGrant& grant) const;
 
  private:
-  /// A target of a recent FaultNotice.
-  struct Subscriber {
-    NodeId substation{};
-    Timestamp until;
-    /// Of the latest grant that it was sent.
-    Epoch epoch{};
-  };
-
   /// Returns whether the holder's latest bid needs no answer, because that would extend its grant by little.
   bool is_answer_redundant(const Bid& bid) const;
   void update_grant(Timestamp now, Timestamp drained_until);
@@ -51,7 +42,6 @@ class Witness {
   Timestamp compute_release_horizon(const Bid& bid, Timestamp from, Timestamp now) const;
   void send_to_substations(std::span<const NodeId> substations, Timestamp now);
   void send_to_staged_targets(std::size_t master_index, Timestamp now);
-  void send_to_subscribers(Timestamp now);
   void repeat_first_grant(Timestamp now);
   void send_answer(std::size_t master_index, Timestamp now, Timestamp drained_until);
   Tag compute_grant_tag(NodeId verifier, Epoch epoch, Timestamp from, Timestamp until) const;
@@ -65,8 +55,6 @@ class Witness {
   std::vector<NodeId> substations_;
   BidArbiter arbiter_;
   GrantRun run_;
-  std::vector<Subscriber> subscribers_;
-  bool has_new_notice_ = false;
   bool has_adopted_epoch_ = false;
   std::array<bool, 2> is_answer_due_{};
   /// The send time of each master's oldest message that awaits its answer.

@@ -36,9 +36,6 @@ add_test(NAME spec.grants.variable_lengths
 foreach(rule LONGEST_QUARANTINE MONOTONIC_END)
   add_negative_control(grants SKIP_${rule} has_two_holders -DMAX_GRANT_LENGTH=4 -DFAILURE_BUDGET=2)
 endforeach()
-add_test(NAME spec.grants.speculation COMMAND ${spec_directory}/check.sh ${spec_directory}/grants.pml -DSPECULATION
-                                              -DMAX_GRANT_LENGTH=3 -DFAILURE_BUDGET=1)
-add_negative_control(grants SKIP_SPECULATIVE_EXPIRY has_two_holders -DSPECULATION -DFAILURE_BUDGET=0)
 add_test(NAME spec.grants.unequal_leads
          COMMAND ${spec_directory}/check.sh ${spec_directory}/grants.pml -DUNEQUAL_LEADS -DFAILURE_BUDGET=2)
 add_test(NAME spec.epoch_lead COMMAND ${spec_directory}/check.sh ${spec_directory}/epoch_lead.pml)
