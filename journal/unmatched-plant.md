@@ -36,6 +36,16 @@ That any successor settles a branch. When a line leaves a diameter, its node bec
 A block that was given between the plan and the deployment, on plant that was really removed, binds what is added there later. The status lists it under those names, and each can be lifted.
 A line that is added where another area's line was once removed needs `rollout begin` and `commit`.
 
+Each figure is one run on a busy host.
+
+| Revision | Before | After |
+|---|---|---|
+| 100 substations converted to mixed layouts | 1.2 s | 1.2 s, with as many predecessors |
+| The same for 1,400 | 13.1 s, 4 zones in a rollout | 13.0 s, 4 zones, as many predecessors and no unmatched plant |
+| 400 substations replaced by another generated grid | 21 s, 28 MB of node files, 83 zones in a rollout | 24 s, 36 MB, 1,516 zones, 3,300 unmatched ids |
+
+The revision oracle now follows a block of every breaker and line through all later revisions. It found a lost one in the first 6 sequences before this change, and none in 560 revisions after it.
+
 ## What remains
 
 - Only one former area is read for an added zone, and none that has been merged away since the removal.

@@ -15,4 +15,4 @@ arm it again, so `begin` exits with 1 and asks for the files of `DIR/running`. R
 
 **What remains:** `begin` sees only the masters that answer. A master with older files than its peer, which is down during `begin` and returns while that peer is down, could still confirm such a block.
 
-**Test:** `StationOrderTest.BeginReleasesTheZonesOfMastersThatMissedAnEarlierRevision`.
+**Tests:** `StationOrderTest.BeginReleasesTheZonesOfMastersThatMissedAnEarlierRevision` and `BeginIsRefusedWhileARemainingZoneOfTheMastersHasPlantThatMoves`.

@@ -222,6 +222,24 @@ TEST_F(StationOrderTest, BeginReleasesTheZonesOfMastersThatMissedAnEarlierRevisi
   expect_zone_inhibition("L4", "");
 }
 
+TEST_F(StationOrderTest, BeginIsRefusedWhileARemainingZoneOfTheMastersHasPlantThatMoves) {
+  append_rows("buses.csv", "ALD_X,Aldwick,220,0\n");
+  edit_grid("CB3,ALD_N2,ALD_B,breaker", "CB3,ALD_N2,ALD_X,breaker\nDS3,ALD_X,ALD_B,disconnector");
+  write_plan("run");
+  restart_nodes();
+  // The node ALD_X passes from the bus zone ALD_B to the line L4.
+  edit_grid("CB3,ALD_N2,ALD_X,breaker", "DS4,ALD_N2,ALD_X,disconnector");
+  edit_grid("DS3,ALD_X,ALD_B,disconnector", "CB4,ALD_X,ALD_B,breaker");
+  revise_plan("run");
+  exchange_tie_lines("run");
+  EXPECT_THAT(run_order("run", {"rollout", "begin"}, 1), HasSubstr("Deploy the files of running/nodes first"));
+  expect_zone_inhibition("L4", "");
+  restart_nodes();
+  run_order("run", {"rollout", "commit"}, 0);
+  expect_zone_inhibition("L4", "");
+  expect_zone_inhibition("ALD_B", "");
+}
+
 TEST_F(StationOrderTest, BlockOfARemovedLineFollowsItsLaterReplacementIntoAnotherArea) {
   write_plan("run");
   start_with_copy();
