@@ -12,4 +12,4 @@
 
 **Cost:** A new section that takes bays of two zones with different settings is refused, like any join.
 
-**Test:** `DeviceIdentity.ANewSectionInheritsTheOverrideOfTheBusWhoseBayItTakes`.
+**Test:** `DeviceIdentity.ANewSectionInheritsTheOverrideOfTheBusWhoseBayItTakes`. The revision oracle still expected the defaults there, which failed 3 of about 120 fresh sequences. It now expects the override.

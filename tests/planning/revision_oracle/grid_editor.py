@@ -131,6 +131,7 @@ class GridEditor:
     def add_section(self) -> None:
         busbar = self.choose_busbar()
         section = self.add_neighbor(busbar, is_busbar=True)
+        self.grid.nodes[section].override = self.grid.nodes[busbar].override
         self.add_switch(busbar, section)
         switch = self.grid.switches[self.generator.choice(self.grid.list_switches(busbar)[:-1])]
         switch.nodes[switch.nodes.index(busbar)] = section
