@@ -305,3 +305,60 @@ The one violation is a gap of 15 ms for s0049, at the end of a fault whose comma
 and the checker cannot know it. I did not confirm that from the logs.
 
 The four clusters of these last sections took 98, 6, 242 and 23 core-hours.
+
+## One area on 32 machines, after the trial of leases
+
+Three storms of 1,360 faults with the [lease that was kept](leases-on-real-machines.md), whose masters did not yet poll. They missed 20.4, 18.5 and 17.6%, beside 13.9, 10.6 and 10.1% of the probe's pairs, without a violation.
+
+| Phase of the faults on time, ms | Floor, p50 | p50 / p90 / p99 / max | Above the floor |
+| --- | --- | --- | --- |
+| Detection | 1.00 | 1.00 / 1.00 / 5.00 / 34.00 | 0.00 / 0.00 / 0.00 / 0.00 |
+| Frames to the master | 6.16 | 8.68 / 13.09 / 23.85 / 71.14 | 2.19 / 6.74 / 17.88 / 65.07 |
+| Master | 0.00 | 0.16 / 0.45 / 1.16 / 5.74 | 0.16 / 0.45 / 1.16 / 5.74 |
+| Command, until verified | 6.16 | 8.74 / 12.06 / 14.23 / 14.79 | 2.26 / 5.62 / 8.41 / 11.15 |
+| Interlock | 0.00 | 0.00 / 0.70 / 5.11 / 7.84 | 0.00 / 0.70 / 5.11 / 7.84 |
+| From the last required frame | 6.16 | 9.13 / 12.46 / 14.60 / 14.93 | 2.76 / 6.29 / 9.24 / 11.59 |
+| From inception | 13.46 | 19.26 / 25.98 / 37.56 / 81.87 | 5.41 / 12.03 / 23.27 / 67.72 |
+| From inception, with the misses |  | 20.51 / miss / miss / miss |  |
+
+| Hosts: % of all cores, median (most) | Count | user | kernel | disk | steal | idle | master | substation | emulator | distributor |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| distributor | 3 | 2.8 (3) | 15.8 (16) | 0.1 (0) | 10.8 (11) | 70.2 (79) | 0.0 (0) | 0.0 (0) | 0.0 (0) | 3.1 (3) |
+| master | 6 | 7.8 (9) | 22.0 (24) | 1.8 (2) | 7.1 (15) | 60.4 (66) | 8.4 (9) | 0.0 (0) | 3.9 (4) | 0.0 (0) |
+| substation | 87 | 8.8 (36) | 18.3 (30) | 0.5 (1) | 13.5 (59) | 51.7 (88) | 0.0 (0) | 15.0 (29) | 4.1 (7) | 0.0 (0) |
+
+**The limit** is the detection and the two injected paths, 13.5 ms at the median. The median took 20.5 ms with the misses, which is 1.5 times that. The misses were 1.6 times the probe's, as were those of 0.7.0 just before.
+
+**The machines waited** for 52 to 70% of the time. Of the 5.4 ms above the limit at the median, 4.5 are the two crossings of the real network, and 0.16 the master.
+
+**The last ones were on slower machines.** Of 767 misses, 688 had the stage `network`, 72 `substation`, 5 `frames`, one each `master` and `testbed`, and none `authority`. Single hosts of substations had up to 59% of their time stolen.
+These stages are the [corrected ones](causes-of-storm-misses.md); the sections above overstate the interlock and the emulator.
+
+## The whole grid on 500 machines: no valid run
+
+Questions: with polling masters, does the whole grid miss at most 1.5 times the probe's share? Do mixed stations and a trip delay keep every promise at that size, through real power losses and partitions? They are not answered.
+The machines had the sizes of the earlier 500, and the build was a6de6095.
+
+| Seed | Result |
+|---|---|
+| 1501 | All 16 distributors lost their connection to the coordinator at the start, and the run ended |
+| 1502 | Invalid. 655 lost connections, a simulator up to 21 s behind, and 65% missed, five sixths of them at the stage `testbed`. The probe was 16% late, against 3% on the earlier machines |
+| 1503 | Another machine as the coordinator: 385 lost connections. Abandoned |
+
+The hosts in the run of seed 1502:
+
+| Hosts: % of all cores, median (most) | Count | user | kernel | disk | steal | idle | master | substation | emulator | distributor |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| distributor | 9 | 11.8 (15) | 18.3 (23) | 0.1 (0) | 9.2 (43) | 55.5 (69) | 0.0 (0) | 0.0 (0) | 0.0 (0) | 13.7 (17) |
+| master | 31 | 14.2 (20) | 29.2 (33) | 1.6 (2) | 25.2 (62) | 28.5 (50) | 18.9 (23) | 0.0 (0) | 7.4 (9) | 0.0 (0) |
+| other | 2 | 13.7 (16) | 28.1 (29) | 0.9 (2) | 12.8 (21) | 44.6 (49) | 0.0 (0) | 0.0 (0) | 3.9 (8) | 0.0 (0) |
+| substation | 451 | 7.8 (38) | 15.6 (45) | 0.5 (2) | 12.8 (72) | 58.0 (91) | 0.0 (0) | 9.3 (23) | 3.8 (13) | 0.0 (0) |
+
+**The coordinator's tunnel was saturated, on machines that were far busier.** The median stolen time was 25% at the masters and 13% at the substations, against 7 and 3% before. The coordinator sent about 40,000 datagrams and 190 Mbit/s, dropped 26,000 packets, and had a round trip of up to 70 ms,
+so its connections reached their timeout of 2 s. Wrong guess: that its machine was a slow one. A machine with no stolen time as a master had 55% as the coordinator, so the traffic itself costs its host that much.
+From reading the code, the sequencer repeats all unacknowledged inputs to each of 16 replicas every 2 ms, so a replica that falls behind gets full datagrams and the load grows. The feed's code is that of the earlier valid runs. Whether the polling masters added to the stolen time is unknown.
+
+The invalid run had two gaps like those of the trial of leases, and one flag of P6: the stage of a feeder's breaker at s0717, 0.3 s after held-back trip signals had started two other stages there. I did not trace it further.
+
+Before another attempt, lighten the coordinator: give the collector a host of its own, and let the sequencer send each input once and repeat it only after a round trip. This attempt took 229 core-hours, of which 105 were the start of the machines.
+The questions were written here only after it, because the commit that held them was lost in a failed merge.
