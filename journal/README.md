@@ -26,6 +26,9 @@ Start with [the main job and its target](main-job-and-target.md), [handover](han
 - [failure-class-misses](failure-class-misses.md): Small areas needed a shrinking margin, three witnesses and relays through witnesses: 1 miss in 4,500 instead of 158.
 - [delay-spikes](delay-spikes.md): Grants expired in the queue before the holder. Learning longer grants from lapses cut 44 misses to 8; adaptive leases replaced it.
 - [adaptive-leases](adaptive-leases.md): The lease follows the tail of the delays and stalls, which cut 601 handovers to 79 on a noisy model.
+- [speculative-handover](speculative-handover.md): Short leases, lazy adoption, a handover at each fault, and the estimator that was kept.
+- [race-for-authority](race-for-authority.md): Witnesses switch to the master that announces a decision first. It lost.
+- [leases-on-real-machines](leases-on-real-machines.md): A handover at each fault cut the late faults after a host's loss from 110 to 47 of 120, but cost 4 points in storms. The adaptive lease stays.
 - [epoch-proof](epoch-proof.md): Witnesses send a tag for each substation once an epoch, so a command proves its epoch in 131 bytes without a signature.
 - [epochs-from-the-clock](epochs-from-the-clock.md): An epoch is the master's trusted clock, so no faulty witness can inflate it.
 - [epoch-falls-after-a-shared-wrong-clock](epoch-falls-after-a-shared-wrong-clock.md): A lead over the clock and a stored epoch keep epochs rising after a backward step, unless every log of the higher one is lost.
@@ -74,6 +77,7 @@ Start with [the main job and its target](main-job-and-target.md), [handover](han
 - [lockout](lockout.md): The lockout is a latch that ends once the breaker has been closed for 3 s, and needs no storage.
 - [dead-station-stage](dead-station-stage.md): The far ends exchange samples, each runs the rule, and a step of a current restarts the delay. All of them opened within 350 ms in 97.7% of the faults.
 - [unknown-positions](unknown-positions.md): Selectors without a position, faults between a breaker and its CT, and isolated bays in the dead-station stage.
+- [end-faults-without-a-position](end-faults-without-a-position.md): Faults between a CT and a breaker that does not read open.
 
 ## Clocks
 
@@ -95,6 +99,7 @@ Start with [the main job and its target](main-job-and-target.md), [handover](han
 - [proof-of-a-late-trip](proof-of-a-late-trip.md): A trip reads `late` only if one unbroken log of the target lacks it, and otherwise `unconfirmed`.
 - [answers-of-an-isolated-master](answers-of-an-isolated-master.md): An isolated master raises `orders_unknown`, and shows its deferred refusals as `unconfirmed`.
 - [peer-coverage](peer-coverage.md): A peer's coverage supersedes a master's refusal for lack of frames.
+- [late-records](late-records.md): Late records disprove a refusal.
 
 ## Logs, orders and changes
 
@@ -108,6 +113,7 @@ Start with [the main job and its target](main-job-and-target.md), [handover](han
 - [local-file-changes](local-file-changes.md): A new line or substation rewrites at most nine substations' files in the trials, instead of 13.
 - [committed-zone-moves](committed-zone-moves.md): A zone changes its area by signed release and adopt orders, which replaced every inference from files.
 - [blocks-follow-plant](blocks-follow-plant.md): Orders bind the successors of their targets, and zones have generations.
+- [unmatched-plant](unmatched-plant.md): A removed id without a known successor passes its orders to all that is added in its substations.
 - [rollouts-from-copied-directories](rollouts-from-copied-directories.md): A rollout reverses only what an operator reversed, and only the directory that began it may finish it.
 
 ## Network and load
@@ -118,6 +124,7 @@ Start with [the main job and its target](main-job-and-target.md), [handover](han
 - [record-blocks](record-blocks.md): Coded blocks of 16 ticks cut a master's traffic in a storm from 355 to 116 Mbit/s.
 - [block-codec-speed](block-codec-speed.md): Decoding became three times as fast, and rounding to 0.002 pu saved 18% of the bytes.
 - [urgent-records](urgent-records.md): A distance element and the ends' own differential select the urgent records: 22,100 datagrams and 68 Mbit a second.
+- [urgency-under-another-fault](urgency-under-another-fault.md): Marking masked faults as urgent saved 5 of 6,400 on long paths. Not kept.
 - [ingest-profile](ingest-profile.md): A receive ring nearly halved the cost of a frame, and seven small changes gained 13%. The ring was later removed.
 - [master-load](master-load.md): Priorities and skipped ticks keep a busy master's deadlines.
 - [sparse-frames](sparse-frames.md): A stream keeps 60 ticks a second through congestion and overload, which nearly ends the refusals of healthy zones there. One thread carries 360 substations with 200 faults a second, 99% on time.
@@ -153,6 +160,8 @@ Start with [the main job and its target](main-job-and-target.md), [handover](han
 
 - [promise-checker](promise-checker.md): The checker judges a record made outside the nodes. Eight exemptions proved too wide, and each now has a test of its boundary.
 - [miss-stages](miss-stages.md): The stage at which a fault lost its time is derived from the record, without a trace in the product.
+- [causes-of-storm-misses](causes-of-storm-misses.md): In the noisy model, 4.7 points are stalls of a line's ends and 2.8 are authority's.
+- [wake-ups-on-a-masters-host](wake-ups-on-a-masters-host.md): Polling masters and backup emulator threads, chosen among 32 variants within one run. A change of the testbed only.
 - [misses-in-reports](misses-in-reports.md): A miss counts as `1e9` in percentiles, so that it fails every limit in any script.
 - [misses-without-an-injected-cause](misses-without-an-injected-cause.md): The mixed campaign's fall from 93 to 75% on time came from harder scenarios, not from the programs.
 - [deterministic-simulator](deterministic-simulator.md): The production state machines run with a seeded clock, network and disk, and give identical output for a seed.
@@ -198,4 +207,4 @@ Start with [the main job and its target](main-job-and-target.md), [handover](han
 - [review-of-the-changes-before-0.7.0](review-of-the-changes-before-0.7.0.md): Accepted all changes, of which five loosen a rule of the checker.
 - [load-check-of-0.7.0](load-check-of-0.7.0.md): 182 random runs with rollouts and backup duty found wrong rows, a false alarm and an early reclose trip, and no healthy trip. 7 of 2,585 faults in zones that read protected were late.
 - [release-0.7.0](release-0.7.0.md): Against 0.6.0 and the first version, a storm has a quarter of the traffic, and no shorter latency. Data of 0.4.0 to 0.6.0 opens, and an upgrade interrupts protection for about 1 s.
-- [review-of-changed-tests-after-0.7.0](review-of-changed-tests-after-0.7.0.md): Seven changes checked less than before, and five were repaired.
+- [review-of-changed-tests-after-0.7.0](review-of-changed-tests-after-0.7.0.md): Seven changes checked less than before, and six were repaired.
