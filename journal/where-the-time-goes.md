@@ -362,3 +362,7 @@ The invalid run had two gaps like those of the trial of leases, and one flag of 
 
 Before another attempt, lighten the coordinator: give the collector a host of its own, and let the sequencer send each input once and repeat it only after a round trip. This attempt took 229 core-hours, of which 105 were the start of the machines.
 The questions were written here only after it, because the commit that held them was lost in a failed merge.
+
+## Mixed stations through real failures, on 32 machines
+
+Questions: does one area with mixed stations and a trip delay keep every promise through real power losses and partitions? And do [late records](late-records.md) remove the refusals of healthy zones on hosts that really stall? One machine has neither a power loss of one host nor independent stalls.
