@@ -334,9 +334,17 @@ std::map<ZoneId, Tick> MergedHistory::find_moved_zones() const {
 }
 
 bool MergedHistory::has_unread_former_area(const ZoneConfig& zone) const {
-  return zone.former_areas && std::ranges::any_of(*zone.former_areas, [this](const FormerArea& former) {
-           return !areas_.contains(former.area);
-         });
+  const auto is_read = [this](const FormerArea& former) { return areas_.contains(former.area); };
+  // A zone that got a new id with its move names only its own area.
+  const auto is_cataloged = [this](const ZonePredecessor& predecessor) {
+    return std::ranges::any_of(catalogs_, [&](const auto& area) {
+      return std::ranges::any_of(area.second.list_catalogs(), [&](const AreaCatalog* catalog) {
+        return catalog->find_zone(predecessor.zone) != nullptr;
+      });
+    });
+  };
+  return zone.former_areas && !(std::ranges::all_of(*zone.former_areas, is_read) &&
+                                std::ranges::all_of(zone.get_predecessors(), is_cataloged));
 }
 
 std::vector<const AreaCatalog*> MergedHistory::list_later_catalogs(const Area& area, Tick tick) const {

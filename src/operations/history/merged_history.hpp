@@ -125,7 +125,7 @@ class MergedHistory {
   std::vector<AreaGap> find_gaps_before_catalog_changes(const Area& area) const;
   /// Returns each zone that several areas have or had, with the time from which a master first ran with it.
   std::map<ZoneId, Tick> find_moved_zones() const;
-  /// Returns whether an area that is no source has owned `zone`.
+  /// Returns whether an area that is no source has owned `zone` or one of its predecessors.
   bool has_unread_former_area(const ZoneConfig& zone) const;
   /// Returns the configured catalog, and then those in use from `tick` on, whose zones may have been removed since.
   std::vector<const AreaCatalog*> list_later_catalogs(const Area& area, Tick tick) const;

@@ -241,6 +241,22 @@ TEST_F(CatalogTest, TheTimeBeforeAZoneCameFromAnUnreadAreaIsAGap) {
   EXPECT_EQ(find_gaps({}, first_zone.id), expected_gaps) << "after the zone's removal";
 }
 
+TEST_F(CatalogTest, TheTimeBeforeAZoneSucceededOneOfAnUnreadAreaIsAGap) {
+  run_master(0s);
+  ZoneConfig& successor = config.master.zones.emplace_back(first_zone);
+  successor.id = ZoneId{100'000};
+  successor.former_areas = {{FormerArea{config.master.area.id, 1}}};
+  successor.predecessors = {{ZonePredecessor{first_zone.id}}};
+  run_master(10s, {make_coverage(0s, 30s)});
+  const auto count_gaps = [&] {
+    const AreaCatalog catalog(config);
+    return MergedHistory(make_sources(catalog), PageQuery{}).find_gaps().size();
+  };
+  EXPECT_EQ(count_gaps(), 0);
+  successor.predecessors = {{ZonePredecessor{ZoneId{99'999}}}};
+  EXPECT_EQ(count_gaps(), 1);
+}
+
 TEST_F(CatalogTest, AFaultIsFoundInTheLogOfTheZonesFormerArea) {
   const DecisionEntry decision = make_decision(1s);
   run_master(0s, {decision});
