@@ -173,6 +173,30 @@ TEST_F(DecisionEngineTest, StandbyDecidesAnUnmaskedFaultOnceATerminalHasExecuted
   EXPECT_FALSE(has_refusal(kLineZone, window.start));
 }
 
+TEST_F(DecisionEngineTest, WeakFaultOfUnderACycleOnAnOpenEndedLineHasARow) {
+  constexpr int kIdleFrameIntervalMs = 17;
+  model.state.is_far_end_open = true;
+  run_engine(500ms);
+  // The open end does not pick up, so it sends only its idle frames.
+  const auto run_with_idle_far_end = [&](std::chrono::milliseconds duration) {
+    for (int index = 0; index < duration.count(); ++index) {
+      run_engine(1ms, model.get_next_tick().time_since_epoch().count() % kIdleFrameIntervalMs == 0 ? 2 : 1);
+    }
+  };
+  int unreported_count = 0;
+  // Each inception is one tick later in the interval of the idle frames.
+  for (int index = 0; index < kIdleFrameIntervalMs; ++index) {
+    const std::size_t report_count = decisions.size() + refusals.size();
+    model.state.line_fault_pu = {0.45, 0, 0};
+    run_with_idle_far_end(11ms);
+    model.state.line_fault_pu = {};
+    run_with_idle_far_end(40 * kIdleFrameIntervalMs * 1ms - 10ms);
+    unreported_count += decisions.size() + refusals.size() == report_count ? 1 : 0;
+  }
+  EXPECT_THAT(unreported_count, has_known_bug("a weak fault can peak between the idle frames of an open end", 0,
+                                              testing::AllOf(testing::Gt(0), testing::Lt(kIdleFrameIntervalMs))));
+}
+
 /// The parameter is the number of lost ticks, of 16, that arrive late.
 class FilledGapTest : public DecisionEngineTest, public testing::WithParamInterface<std::size_t> {};
 

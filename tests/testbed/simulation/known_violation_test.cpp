@@ -38,16 +38,6 @@ TEST(KnownViolations, ShortWeakFaultDuringTwoOthersHasARowWithATripDelay) {
                         "P4: the fault on transformer s0002 230kV at 10815.000 ms was neither decided nor refused")));
 }
 
-TEST(KnownViolations, WeakFaultOfUnderACycleOnAnOpenEndedLineHasARow) {
-  const CampaignRun run = execute_campaign_run(
-      {.failure_class = FailureClass::backup_duty, .area_sizes = std::array{5, 8}, .one_core_percent = 100}, 850673);
-  EXPECT_THAT(
-      run.failures,
-      has_known_bug("a weak fault can peak between the idle frames of an open end", testing::IsEmpty(),
-                    testing::ElementsAre(
-                        "P4: the fault on line s0000-s0002 138kV #2 at 9746.000 ms was neither decided nor refused")));
-}
-
 TEST(KnownViolations, ReturnOfAFaultWhoseBeginningAMasterMissedIsNoClearance) {
   const CampaignRun run = execute_campaign_run(
       {.failure_class = FailureClass::backup_duty, .area_sizes = std::array{5, 8}, .one_core_percent = 100}, 850505);
