@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kMaxOvershoot = 17ms;
 /// A differential that rises by this factor is that of a new fault.
 constexpr std::int64_t kMinRiseFactor = 2;
+/// Of its lowest value: the phasor of an interrupted current does not rise this far while it decays.
+constexpr std::int64_t kMinReturnPercent = 125;
 /// Of a double busbar's differential. A smaller current of the selected bays may be noise.
 constexpr std::int64_t kMinSelectedPercent = 10;
 /// A fault that shows after a longer gap in the records may have begun well before.
@@ -142,6 +144,14 @@ void EpisodeTracker::RiseDetector::add_current(const ZoneSettings& settings, Tic
   lowest_current = has_risen ? current : std::min(lowest_current, current);
 }
 
+void EpisodeTracker::ReturnDetector::add_current(Tick tick, std::int64_t current) {
+  if (is_falling ? 100 * current > kMinReturnPercent * extreme_current : 2 * current < extreme_current) {
+    return_tick = is_falling ? tick : Tick::max();
+    is_falling = !is_falling;
+  }
+  extreme_current = is_falling ? std::min(extreme_current, current) : std::max(extreme_current, current);
+}
+
 Tick EpisodeTracker::Episode::find_other_busbar_onset() const {
   const Tick rise_tick = std::ranges::max(omitted_rises, {}, &RiseDetector::lowest_current).last_rise_tick;
   return std::max(onset, to_tick(rise_tick - kPhasorDecayTime));
@@ -218,8 +228,13 @@ std::optional<EpisodeReport> EpisodeTracker::add_records(const ZoneConfig& zone,
   }
   std::optional<EpisodeReport> report;
   if (is_overlapped(tick, summary, result)) {
+    const Tick return_tick = episode_->current_return.return_tick;
     report = end_overlapped_episode(zone, tick);
     timer_.add_samples(previous_tick, tick, samples_);
+    // An opening restrains the differential for over a cycle, so it operates that long after a restrike.
+    if (const std::optional<Tick> start = find_rule_start(result); start && is_branch_zone(zone)) {
+      timer_.backdate_operation(std::max(return_tick, *start));
+    }
   } else if (summary.has_flag(TerminalFlag::breaker_closed)) {
     report = end_interrupted_phases(zone, tick, summary.get_records());
   }
@@ -330,8 +345,9 @@ void EpisodeTracker::update_episode(const ZoneConfig& zone, Tick tick, const Rec
   Episode& episode = *episode_;
   episode.last_tick = tick;
   episode.was_isolated = !summary.has_flag(TerminalFlag::breaker_closed);
-  episode.rise.add_current(zone.settings, tick,
-                           std::ranges::max(samples_, {}, &TripDelayTimer::PhaseSample::current).current);
+  const std::int64_t current = std::ranges::max(samples_, {}, &TripDelayTimer::PhaseSample::current).current;
+  episode.rise.add_current(zone.settings, tick, current);
+  episode.current_return.add_current(tick, current);
   for (std::size_t phase = 0; phase < kPhaseCount; ++phase) {
     if (samples_[phase].is_operating) {
       episode.phases |= 1U << phase;

@@ -40,6 +40,16 @@ class EpisodeTracker {
     void add_current(const ZoneSettings& settings, Tick tick, std::int64_t current);
   };
 
+  /// Finds when a differential current that had fallen to half its peak began to rise again.
+  struct ReturnDetector {
+    Tick return_tick = Tick::max();
+    /// The peak, or the lowest current while `is_falling`.
+    std::int64_t extreme_current = 0;
+    bool is_falling = false;
+
+    void add_current(Tick tick, std::int64_t current);
+  };
+
   struct Episode {
     Tick first_tick;
     /// Earlier than `first_tick` for a weak or a masked fault, or after a gap in the records. Tick{} if it is unknown.
@@ -48,6 +58,7 @@ class EpisodeTracker {
     Tick first_operating_tick = Tick::max();
     Tick last_operating_tick{};
     RiseDetector rise{};
+    ReturnDetector current_return{};
     /// Of a double busbar: the bays that its trip would omit, and each phase of their sum.
     OmittedBreakers omitted_breakers{};
     std::array<RiseDetector, kPhaseCount> omitted_rises{};

@@ -39,6 +39,15 @@ void TripDelayTimer::add_samples(Tick previous_tick, Tick tick, const PhaseSampl
   }
 }
 
+void TripDelayTimer::backdate_operation(Tick tick) {
+  for (Phase& phase : phases_) {
+    if (phase.is_operating && tick < phase.first_operating_tick) {
+      phase.first_operating_tick = tick;
+      phase.last_restrained_tick = std::min(phase.last_restrained_tick, tick);
+    }
+  }
+}
+
 void TripDelayTimer::reset_phases(unsigned phases) {
   for (std::size_t index = 0; index < kPhaseCount; ++index) {
     phases_[index] = (phases >> index & 1U) != 0 ? Phase{} : phases_[index];

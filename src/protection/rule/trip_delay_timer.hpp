@@ -24,6 +24,8 @@ class TripDelayTimer {
 
   /// `previous_tick` is that of the previous samples.
   void add_samples(Tick previous_tick, Tick tick, const PhaseSamples& samples);
+  /// Counts the delay of the operating phases from `tick`, if they began to operate after it.
+  void backdate_operation(Tick tick);
   /// Forgets the past of `phases`, a bit set.
   void reset_phases(unsigned phases);
 
