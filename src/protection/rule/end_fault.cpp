@@ -11,6 +11,8 @@ namespace {
 
 /// Above what the errors of two VTs and of a clock make of equal changes in a fault's second tick.
 constexpr int kRefutingChangePercent = 150;
+/// Above the noise of a phasor.
+constexpr std::int64_t kMinMeasurableLoad = kCurrentUnitsPerPu / 50;
 
 bool reads_closed(const TerminalRecord* record) { return record->has_flag(TerminalFlag::breaker_closed); }
 
@@ -50,10 +52,13 @@ bool has_through_current(ZoneRecords records, const TerminalRecord& record, std:
 
 /// A through current without a pause proves that the breaker is closed, whatever its position reads.
 bool is_proven_closed(const ZoneSettings& settings, ZoneRecords records, const TerminalRecord& record) {
+  // Without a pause between the checkpoints, any load that the CTs can measure will do.
+  const std::int64_t least_load =
+      record.get_conduction() == Conduction::steady ? kMinMeasurableLoad : get_idle_current_limit(settings);
   bool has_load = false;
   for (std::size_t index = 0; index < record.checkpoints.size(); ++index) {
     const Checkpoint& checkpoint = record.checkpoints[index];
-    if (checkpoint.is_usable() && compute_largest_current(checkpoint) < get_idle_current_limit(settings)) {
+    if (checkpoint.is_usable() && compute_largest_current(checkpoint) < least_load) {
       return false;
     }
     has_load |= is_checkpoint_usable(records, index) && has_through_current(records, record, index);

@@ -201,8 +201,7 @@ TEST_F(PositionFault, LightlyLoadedLineWithOneInfeedTripsBehindABreakerThatWrong
   simulate_events({format_switching(100, "EAS-KES at EAS115", "closed")}, "element_name = 'EAS-KES', type = 'ag'");
   EXPECT_EQ(outcome, FaultOutcome::on_time);
   simulate_events({format_failure("wrong_position", "EAS-KES at EAS115")}, "element_name = 'EAS-KES', type = 'ag'");
-  EXPECT_THAT(outcome, has_known_bug("an open position blocks the trip of a line with one infeed",
-                                     FaultOutcome::on_time, FaultOutcome::refused));
+  EXPECT_EQ(outcome, FaultOutcome::on_time);
   EXPECT_THAT(violations, IsEmpty());
 }
 
