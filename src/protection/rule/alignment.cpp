@@ -168,16 +168,17 @@ bool has_misaligned_checkpoint(ZoneRecords records, int frequency_hz) {
   return false;
 }
 
-/// Returns a bound on the time between the ends' records at `tick` that holds if the branch is healthy.
-microseconds bound_misalignment(Tick tick, ZoneRecords records, int frequency_hz) {
+/// Returns a bound on the time between the ends' records at `tick` that holds if the branch is healthy. The currents
+/// give a bound only if `has_all_ends`.
+microseconds bound_misalignment(Tick tick, ZoneRecords records, int frequency_hz, bool has_all_ends = true) {
   microseconds bound = find_frequency_hz(records) ? kUnverifiedMisalignment : bound_unit_skew(records);
   // The voltages show the clocks of their own merging units only.
   const int skew_angle = to_angle(bound_unit_skew(records), frequency_hz);
   microseconds drift = kMaxDriftPerTick * (tick - get_checkpoint_tick(tick)).count();
   for (std::size_t index = 0; index < count_checkpoints(records) && drift < bound; ++index) {
     const std::optional<AngleRange> range = compare_voltages(records, index);
-    for (const std::optional<int> angle :
-         {range ? std::optional(range->upper + skew_angle) : std::nullopt, compare_currents(records, index)}) {
+    for (const std::optional<int> angle : {range ? std::optional(range->upper + skew_angle) : std::nullopt,
+                                           has_all_ends ? compare_currents(records, index) : std::nullopt}) {
       // An angle near half a turn may be a longer time in the other direction.
       if (angle && *angle < kAngleUnitsPerTurn * 3 / 8) {
         bound = std::min(bound, to_time(*angle, frequency_hz) + drift);
@@ -277,6 +278,41 @@ bool fits_healthy_branch(const BranchCurrents& currents, Allowance whole, Allowa
   return whole.covers_currents(currents.select_phases(linear_phases));
 }
 
+bool has_known_angle(const TerminalRecord* record) {
+  return std::ranges::any_of(record->checkpoints,
+                             [](const Checkpoint& checkpoint) { return checkpoint.voltage_angle.is_known(); });
+}
+
+/// A load's tap is dead until its line closes, so it has no voltage angle. Returns whether the other ends, aligned by
+/// their voltages, feed more than such ends can take if their records are `misalignment` late.
+bool is_fed_by_aligned_ends(Tick tick, ZoneRecords records, int frequency_hz, microseconds misalignment,
+                            const PhaseBounds& saturation_errors) {
+  StaticVector<const TerminalRecord*, kMaxZoneTerminals> aligned_records;
+  BranchCurrents aligned_currents;
+  std::int64_t mismatch = 0;
+  for (const TerminalRecord* record : records) {
+    if (record->cores && record->cores->other_currents) {
+      return false;
+    }
+    // The current of an end without an angle is the sum of all others, and changes with each of them.
+    mismatch += record->current_step.get_value() * misalignment / milliseconds{1};
+    if (has_known_angle(record)) {
+      aligned_records.push_back(record);
+      aligned_currents.add_terminal(record->currents, get_clock_group(*record));
+    } else {
+      BranchCurrents currents;
+      currents.add_terminal(record->currents, 0);
+      mismatch += currents.get_largest_current() + compute_tolerance(currents);
+    }
+  }
+  if (aligned_records.size() == records.size() || aligned_currents.get_end_count() < 2) {
+    return false;
+  }
+  const microseconds bound = bound_misalignment(tick, as_span(aligned_records), frequency_hz, false);
+  const Allowance allowance{to_angle(bound, frequency_hz), mismatch + compute_tolerance(aligned_currents)};
+  return !fits_healthy_branch(aligned_currents, allowance, allowance, saturation_errors);
+}
+
 }  // namespace
 
 bool is_misaligned(ZoneRecords records) {
@@ -355,7 +391,8 @@ std::optional<RefusalReason> find_alignment_defect(const ZoneSettings& settings,
     };
     Allowance excess = compute_allowance(bound - kMaxMisalignment);
     excess.mismatch -= compute_allowance(0us).mismatch;
-    return fits_healthy_branch(currents, compute_allowance(bound), excess, saturation_errors);
+    return fits_healthy_branch(currents, compute_allowance(bound), excess, saturation_errors) &&
+           !is_fed_by_aligned_ends(tick, records, *frequency_hz, bound, saturation_errors);
   });
   return may_be_clock_error ? std::optional(RefusalReason::alignment_unverified) : std::nullopt;
 }

@@ -46,6 +46,8 @@ struct StarLine {
   Phasor saturated_gain = 1;
   /// Without positions every breaker reads closed, and the angle across the last end's cancels its clock error.
   bool has_positions = true;
+  /// The other ends share the infeed of the through current, and the last takes all of it and feeds no fault.
+  bool has_load_tap = false;
 };
 
 struct Outcome {
@@ -92,8 +94,10 @@ Measurement measure_end(const StarLine& line, std::size_t end, int time_ms) {
   const Phasor through =
       line.load_pu * get_share(std::max(line.closing_ms, line.energizing_ms)) + line.external_fault_pu * fault_share;
   const bool is_closed = true_ms > (end == 0 ? line.energizing_ms : line.closing_ms);
+  const Phasor share = (line.has_load_tap ? is_last : end == 0) ? through : -through / (end_count - 1);
+  const bool feeds_fault = is_closed && !(line.has_load_tap && is_last);
   const Phasor current =
-      (end == 0 ? through : -through / (end_count - 1)) + (is_closed ? line.internal_fault_pu * fault_share : 0);
+      (line.has_load_tap ? -share : share) + (feeds_fault ? line.internal_fault_pu * fault_share : 0);
   const Phasor junction_voltage =
       1.0 - kImpedance * (line.external_fault_pu + line.internal_fault_pu) * fault_share * 0.9;
   const Phasor rotation = std::polar(
@@ -322,6 +326,35 @@ TEST(UnverifiedLineTest, ClosingOntoAFaultTripsOnceItsCurrentIsOlderThanTheBound
                         .energizing_ms = inception_ms};
     EXPECT_THAT(run_line(line).trip_ms, testing::Optional(testing::AllOf(testing::Ge(3), testing::Le(4))))
         << "inception at " << inception_ms << " ms";
+  }
+}
+
+/// The tap has no voltage until the line closes.
+StarLine make_closing_tapped_line() {
+  return {.has_two_cores = true,
+          .end_count = 3,
+          .load_pu = {},
+          .vt_gain = 0,
+          .closing_ms = kInceptionMs,
+          .energizing_ms = kInceptionMs,
+          .has_load_tap = true};
+}
+
+TEST(UnverifiedLineTest, AlignedEndsTripAFaultBesideATapWithoutAVoltage) {
+  StarLine line = make_closing_tapped_line();
+  line.internal_fault_pu = {0.5, -5};
+  EXPECT_THAT(run_line(line).trip_ms, testing::Optional(testing::Le(40)));
+}
+
+TEST(UnverifiedLineTest, NoOffsetOfATapWithoutAVoltageTripsForAFaultBehindIt) {
+  StarLine line = make_closing_tapped_line();
+  line.external_fault_pu = {0.5, -5};
+  for (const double rise_exponent : {1, 2}) {
+    line.rise_exponent = rise_exponent;
+    for (int index = -46; index <= 46; ++index) {
+      line.offset_ms = 0.3 * index;
+      EXPECT_EQ(run_line(line).trip_ms, std::nullopt) << "offset " << line.offset_ms << " ms";
+    }
   }
 }
 
