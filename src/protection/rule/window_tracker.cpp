@@ -112,9 +112,9 @@ WindowTracker::WindowTracker(const ZoneConfig& zone, const TimingSettings& timin
     last_fault_tick_ = std::max(last_fault_tick_, tick);
   } else if (result.window || (is_picked_up && !is_usable)) {
     on_suspected_fault(result.window.value_or(Window{zone_.id, 1, tick}), result.reason, tick, summary, received_at);
-  } else if (is_usable && !result.is_healthy && summary.has_flag(TerminalFlag::tripped) &&
-             (follows_reclose(tick) || (is_branch && interruption_.follows_interruption(tick) &&
-                                        has_reportable_mismatch(zone_.settings, records)))) {
+  } else if (is_branch && is_usable && !result.is_healthy && summary.has_flag(TerminalFlag::tripped) &&
+             (follows_reclose(tick) ||
+              (interruption_.follows_interruption(tick) && has_reportable_mismatch(zone_.settings, records)))) {
     // A stuck breaker, or an end without infeed, still reports the previous window.
     on_suspected_fault({zone_.id, 1, tick}, RefusalReason::window_closed, tick, summary, received_at);
   } else if (result.is_healthy || is_picked_up) {

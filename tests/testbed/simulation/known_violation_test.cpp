@@ -8,7 +8,7 @@
 namespace wabp {
 namespace {
 
-TEST(KnownViolations, OneCoreBusHasNoRefusalLongAfterTheTripOfItsLine) {
+TEST(FalseRefusalCampaign, OneCoreBusHasNoRefusalLongAfterTheTripOfItsLine) {
   const CampaignRun run = execute_campaign_run(
       {.failure_class = FailureClass::backup_duty, .area_sizes = std::array{5, 8}, .one_core_percent = 100}, 850195);
   std::vector<std::string> failures = run.failures;
@@ -21,11 +21,7 @@ TEST(KnownViolations, OneCoreBusHasNoRefusalLongAfterTheTripOfItsLine) {
     std::ranges::copy(format_violations(check_run(simulate_scenario(scenario, plan).record, {})),
                       std::back_inserter(failures));
   }
-  EXPECT_THAT(
-      failures,
-      has_known_bug("a one-core bus can be refused for 0.4 s after the trip of its line", testing::IsEmpty(),
-                    testing::Each(testing::MatchesRegex("P4: area0-[a-z]+ refused bus s0001 138kV \\(stage 1, start "
-                                                        "6[0-9]{3} ms\\), although nothing disturbed the grid"))));
+  EXPECT_THAT(failures, testing::IsEmpty());
 }
 
 TEST(KnownViolations, ShortWeakFaultDuringTwoOthersHasARowWithATripDelay) {
