@@ -7,4 +7,6 @@
 - **Fix:** During the first episode, the master follows each phase of the omitted bays' sum. The second onset is a cycle before that sum last doubled. The row now reads `refused`.
 - **Limit:** The second busbar's delay still counts from its selection, about 40 ms after the first has been cleared. While the coupler is closed, the omitted bays' sum cannot tell their own fault from their infeed into the first,
   so an earlier start could trip before the delay.
+- **Cost:** A fault that spreads in the same phase through a closed coupler takes the first fault's onset, so it reads `refused` if it ends over a delay after that, although its own delay was kept. A second tester found this.
+  The omitted bays feed the same current whether their busbar faulted 5 or 50 ms after the first, and the coupler's current is not among the zone's records. A needless refusal was preferred to a wrong clearance.
 - **Test:** `BusEpisodeTest.SecondBusbarsFaultThatOutlastsTheDelayFromItsOwnInceptionIsNoClearance`.
