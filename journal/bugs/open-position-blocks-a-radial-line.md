@@ -1,6 +1,6 @@
-# An open position blocked the trip of a line with one infeed
+# An open position blocks the trip of a line with one infeed
 
-It came with the [refusal of end faults](../unknown-positions.md): 0.7.0 trips both variants on time.
+**Open for a load of 0.05 pu or less,** and otherwise fixed. It came with the [refusal of end faults](../unknown-positions.md): 0.7.0 trips both variants on time.
 
 - **Found by:** an independent tester (a model), on real processes.
 - **Steps, restrike:** Line BC feeds 80 MW of load (or 12 MW), and has a bolted `ag` fault at 100 ms. The trip delay is 100 ms. Main protection opens the feeding breaker at 140 ms, its position reads open from 145 ms,
@@ -15,4 +15,6 @@ It came with the [refusal of end faults](../unknown-positions.md): 0.7.0 trips b
 - **Fix, restrike:** The rule [no longer vetoes it](../end-faults-without-a-position.md). The opening then restrained the differential for 30 ms, and the new delay counted from its operation. It now counts from the tick
   at which the decaying phasor had risen again by a quarter. The line trips 110 ms after the restrike instead of 130, and the stage follows.
 - **Cost:** A restrike after a pause that holds a checkpoint has its own delay, as a reclose does, so it trips 70 ms later than with 0.7.0.
+- **Still open:** At or under the terminal's pickup of 0.05 pu, the CT cannot show that the breaker has not just opened, and the fault is refused. The far end's larger voltage dip would refute an end fault,
+  but a second fault beside that end gives the same dip, and the healthy line would trip. The first test expects that failure at 5 MW, and a trip at 12 MW.
 - **Tests:** `PositionFault.LightlyLoadedLineWithOneInfeedTripsBehindABreakerThatWronglyReadsOpen`, `LineEpisode.DelayOfARestrikeCountsFromTheReturnOfItsCurrent`.

@@ -201,6 +201,11 @@ TEST_F(PositionFault, LightlyLoadedLineWithOneInfeedTripsBehindABreakerThatWrong
   simulate_events({format_switching(100, "EAS-KES at EAS115", "closed")}, "element_name = 'EAS-KES', type = 'ag'");
   EXPECT_EQ(outcome, FaultOutcome::on_time);
   simulate_events({format_failure("wrong_position", "EAS-KES at EAS115")}, "element_name = 'EAS-KES', type = 'ag'");
+  EXPECT_THAT(outcome, has_known_bug("an open position blocks the trip of a line with one infeed and 0.05 pu of load",
+                                     FaultOutcome::on_time, FaultOutcome::refused));
+  EXPECT_THAT(violations, IsEmpty());
+  edit_grid("buses.csv", "KES115,Kestrel,115,5,0", "KES115,Kestrel,115,12,0");
+  simulate_events({format_failure("wrong_position", "EAS-KES at EAS115")}, "element_name = 'EAS-KES', type = 'ag'");
   EXPECT_EQ(outcome, FaultOutcome::on_time);
   EXPECT_THAT(violations, IsEmpty());
 }
