@@ -194,7 +194,7 @@ TEST_F(DecisionEngineTest, WeakFaultOfUnderACycleOnAnOpenEndedLineHasARow) {
     unreported_count += decisions.size() + refusals.size() == report_count ? 1 : 0;
   }
   EXPECT_THAT(unreported_count, has_known_bug("a weak fault can peak between the idle frames of an open end", 0,
-                                              testing::AllOf(testing::Gt(0), testing::Lt(kIdleFrameIntervalMs))));
+                                              testing::AllOf(testing::Gt(0), testing::Le(4))));
 }
 
 /// The parameter is the number of lost ticks, of 16, that arrive late.

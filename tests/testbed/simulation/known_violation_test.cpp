@@ -34,6 +34,12 @@ TEST(KnownViolations, ShortWeakFaultDuringTwoOthersHasARowWithATripDelay) {
                         "P4: the fault on transformer s0002 230kV at 10815.000 ms was neither decided nor refused")));
 }
 
+TEST(BackupDutyCampaign, WeakFaultOnAnOpenEndedLineHasARow) {
+  const CampaignRun run = execute_campaign_run(
+      {.failure_class = FailureClass::backup_duty, .area_sizes = std::array{5, 8}, .one_core_percent = 100}, 850673);
+  EXPECT_THAT(run.failures, testing::IsEmpty());
+}
+
 TEST(KnownViolations, ReturnOfAFaultWhoseBeginningAMasterMissedIsNoClearance) {
   const CampaignRun run = execute_campaign_run(
       {.failure_class = FailureClass::backup_duty, .area_sizes = std::array{5, 8}, .one_core_percent = 100}, 850505);
