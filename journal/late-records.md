@@ -60,6 +60,6 @@ A first version also kept the refusal if any terminal reported a trip, and left 
 
 ## Cost
 
-A holder's `missing_frames` reaches its log up to 410 ms later while the frames stay missing. A master copies 60 records a second for each terminal, into a buffer about as large as the `RecordStore`.
+A holder's `missing_frames` reaches its log up to 410 ms later while the frames stay missing, and its event follows the fault by about 1 s instead of 0.5 to 1 s. A master copies 60 records a second for each terminal, into a buffer about as large as the `RecordStore`.
 
 [D to G remain](bugs/healthy-zones-read-refused.md).

@@ -188,6 +188,7 @@ void RefusalCoordinator::submit_refusal(const ZoneConfig& zone, const Refusal& r
     deferred.final_at = clock_.time;
   }
   if (deferred.final_at && deferred.zone == nullptr) {
+    log_preceding_refusal(refusal.window);
     log_refusal(deferred);
     return;
   }
@@ -195,6 +196,18 @@ void RefusalCoordinator::submit_refusal(const ZoneConfig& zone, const Refusal& r
     log_refusal(deferred_refusals_.front());
   }
   deferred_refusals_.push_back(deferred);
+}
+
+void RefusalCoordinator::log_preceding_refusal(const Window& window) {
+  const auto preceding = std::ranges::find_if(deferred_refusals_, [&](const DeferredRefusal& deferred) {
+    const Window& other = deferred.refusal.window;
+    return deferred.final_at && other.zone == window.zone && other.start < window.start &&
+           window.start <= other.start + config_.area.timing.window_length;
+  });
+  if (preceding != deferred_refusals_.end()) {
+    log_refusal(*preceding);
+    deferred_refusals_.erase(preceding);
+  }
 }
 
 void RefusalCoordinator::drop_disproven_refusals(const IdleRecordHistory& history) {

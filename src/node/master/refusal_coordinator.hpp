@@ -65,6 +65,8 @@ class RefusalCoordinator final : public ConflictBounds {
   bool is_announced(const Window& window) const;
   Timestamp get_peer_bound(const ZoneConfig& zone, Timestamp deadline) const;
   void announce_final_refusal(const Refusal& refusal);
+  /// Logs the final refusal that gives the row of `window` its id, so that the row's event has that id too.
+  void log_preceding_refusal(const Window& window);
   void log_refusal(const DeferredRefusal& deferred);
 
   const MasterConfig& config_;

@@ -113,7 +113,8 @@ std::vector<FaultEvent> MasterEventLog::log_entries(Duration now) {
   const std::uint64_t dropped_count = feed_.read_entries([&](const LogEntry& entry, ByteSpan bytes, bool is_context) {
     if (get_window(entry) == nullptr) {
       log_entry(entry);
-    } else if (!RefusalVerifier::needs_verification(entry)) {
+    } else if (!RefusalVerifier::needs_verification(entry) &&
+               (is_context || !refusal_verifier_.follows_pending_refusal(entry))) {
       faults_.add_entry(entry, bytes, now, is_context);
     } else if (!is_context) {
       refusal_verifier_.add_refusal(std::get<RefusalEntry>(entry), now);

@@ -23,6 +23,16 @@ bool RefusalVerifier::needs_verification(const LogEntry& entry) {
   return refusal != nullptr && !refusal->is_outage() && std::ranges::count(kReasons, refusal->refusal.reason) > 0;
 }
 
+bool RefusalVerifier::follows_pending_refusal(const LogEntry& entry) const {
+  const auto* refusal = std::get_if<RefusalEntry>(&entry);
+  return refusal != nullptr && !refusal->is_outage() &&
+         std::ranges::any_of(pending_refusals_, [&](const PendingRefusal& pending) {
+           const Duration distance = get_window_start(*refusal) - get_window_start(pending.entry);
+           return pending.entry.refusal.window.zone == refusal->refusal.window.zone && distance > Duration{} &&
+                  distance <= log_.catalog->get_area().timing.window_length;
+         });
+}
+
 void RefusalVerifier::add_refusal(const RefusalEntry& entry, Duration now) {
   const std::optional<MasterProgress> progress = log_.query_progress();
   const Duration age = progress ? progress->time - get_window_start(entry) : Duration{};

@@ -25,6 +25,9 @@ class RefusalVerifier {
   /// Returns whether `entry` is such a refusal.
   static bool needs_verification(const LogEntry& entry);
 
+  /// Returns whether `entry` is a refusal whose row may take its id from a pending one, and so has to wait with it.
+  bool follows_pending_refusal(const LogEntry& entry) const;
+
   /// Each `now` is a monotonic time.
   void add_refusal(const RefusalEntry& entry, Duration now);
   /// Returns the refusals that the history lists, and those of which it could not tell in time. Never blocks.

@@ -260,6 +260,36 @@ TEST(RefusalEvent, HasTheIdOfItsRowEvenIfALaterRefusalIsVerifiedFirst) {
   EXPECT_THAT(events, ElementsAre(testing::Field(&FaultEvent::window, row->window)));
 }
 
+TEST(RefusalEvent, HasTheIdOfItsRowEvenIfALaterRefusalNeedsNoVerification) {
+  const SimulatedHistory history(format_scenario(
+      "{at_ms = 1000, action = 'fault', name = 'f', type = 'abc', local_clear_ms = 30}, {at_ms = 200, action = 'kill', "
+      "target = 'area0-standby'}, {at_ms = 1004, action = 'kill', target = 'terminal:f'},"
+      "{at_ms = 1120, action = 'restart', target = 'terminal:f'}"));
+  EventFeed feed(MasterEventLog::kFeedCapacity, Timestamp{});
+  MasterEventLog event_log(history.get_sources().front(), feed, 0s);
+  std::set<RefusalReason> reasons;
+  history.get_record().final_logs.at(8).for_each_entry([&](const LogEntry& entry, ByteSpan /*bytes*/) {
+    if (const auto* refusal = std::get_if<RefusalEntry>(&entry)) {
+      reasons.insert(refusal->refusal.reason);
+    }
+    feed.add_own_entry(entry);
+  });
+  ASSERT_THAT(reasons, testing::IsSupersetOf({RefusalReason::missing_frames, RefusalReason::bad_quality}));
+  std::set<OrderedJson> row_ids;
+  for (const OrderedJson& row : list_rows({history.get_sources().front()})) {
+    row_ids.insert(row["id"]);
+  }
+  event_log.log_entries(0s);
+  std::set<OrderedJson> event_ids;
+  for (int poll_count = 0; event_ids.size() < row_ids.size() && poll_count < 3000; ++poll_count) {
+    for (const FaultEvent& event : event_log.log_entries(10s)) {
+      event_ids.insert(event.summary["id"]);
+    }
+    std::this_thread::sleep_for(10ms);
+  }
+  EXPECT_EQ(event_ids, row_ids);
+}
+
 class ReturningStandby : public testing::TestWithParam<std::tuple<std::string, bool>> {};
 
 INSTANTIATE_TEST_SUITE_P(StuckBreaker, ReturningStandby,
