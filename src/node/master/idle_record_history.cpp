@@ -43,15 +43,37 @@ void IdleRecordHistory::discard_records() {
   }
 }
 
+StaticVector<const TerminalRecord*, kMaxZoneTerminals> IdleRecordHistory::find_zone_records(const ZoneConfig& zone,
+                                                                                            Tick tick) const {
+  StaticVector<const TerminalRecord*, kMaxZoneTerminals> records;
+  for (const ZoneTerminal& member : zone.terminals) {
+    const Slot& slot = slots_[get_slot_index(*terminals_.find_index(member.terminal), tick)];
+    if (slot.tick != tick) {
+      return {};
+    }
+    records.push_back(&slot.record);
+  }
+  return records;
+}
+
+std::optional<Window> IdleRecordHistory::find_fault_window(const ZoneConfig& zone, Tick tick) const {
+  const auto records = find_zone_records(zone, tick);
+  const RecordSummary summary(as_span(records));
+  if (!summary.has_usable_evidence()) {
+    return std::nullopt;
+  }
+  const RuleResult result = evaluate_zone(zone.id, zone.kind, zone.settings, tick, summary);
+  if (result.delayed_start) {
+    return Window{zone.id, 1, *result.delayed_start};
+  }
+  return has_reportable_mismatch(zone.settings, as_span(records)) ? result.window : std::nullopt;
+}
+
 ZoneHealth IdleRecordHistory::evaluate_ticks(const ZoneConfig& zone, TickInterval& ticks) const {
   for (Tick tick = get_next_idle_tick(ticks.from - 1ms); tick < ticks.until; tick = get_next_idle_tick(tick)) {
-    StaticVector<const TerminalRecord*, kMaxZoneTerminals> records;
-    for (const ZoneTerminal& member : zone.terminals) {
-      const Slot& slot = slots_[get_slot_index(*terminals_.find_index(member.terminal), tick)];
-      if (slot.tick != tick) {
-        return ZoneHealth::awaiting_records;
-      }
-      records.push_back(&slot.record);
+    const auto records = find_zone_records(zone, tick);
+    if (records.empty()) {
+      return ZoneHealth::awaiting_records;
     }
     if (!is_proven_healthy(zone, tick, as_span(records))) {
       return ZoneHealth::unproven;

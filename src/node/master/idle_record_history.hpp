@@ -22,6 +22,8 @@ class IdleRecordHistory {
 
   /// Evaluates `zone` at the idle ticks of `ticks`, and advances `ticks.from` past those that are healthy.
   ZoneHealth evaluate_ticks(const ZoneConfig& zone, TickInterval& ticks) const;
+  /// Returns the window of the fault that the records of `tick` show in the branch `zone`, if they are complete.
+  std::optional<Window> find_fault_window(const ZoneConfig& zone, Tick tick) const;
 
  private:
   /// Exceeds the idle ticks of a window with kMaxTripDelay and of its refusal's deferral.
@@ -33,6 +35,8 @@ class IdleRecordHistory {
   };
 
   static std::size_t get_slot_index(std::uint32_t terminal_index, Tick tick);
+  /// The result is empty unless the records are complete.
+  StaticVector<const TerminalRecord*, kMaxZoneTerminals> find_zone_records(const ZoneConfig& zone, Tick tick) const;
 
   TerminalTable terminals_;
   std::vector<Slot> slots_;

@@ -13,6 +13,8 @@ constexpr Duration kMaxBacklog = 3ms;
 constexpr Duration kMaxBacklogForDeferredFrames = 400us;
 /// Longest time for which a heartbeat's confirmation waits for the disk.
 constexpr Duration kMaxSyncWait = 1s;
+/// The engine still has the other ends' records of a younger tick, even if their clocks are 30 ms ahead.
+constexpr Duration kMinUnpairedAge = 32ms;
 /// Few sends at a time keep the decision thread free for frames.
 constexpr int kHeartbeatsPerCall = 2;
 
@@ -255,12 +257,25 @@ std::size_t Master::evaluate_frame(std::size_t link_index, const Frame& frame, T
       frame_count_ += links_.on_records(link_index, tick, records, received_at) ? 1 : 0;
       trace_recorder_.add_records(source, tick, records);
       idle_records_.add_records(source, tick, records);
+      if (received_at - tick > kMinUnpairedAge) {
+        report_unpaired_faults(source, tick, records, received_at);
+      }
     }
   };
   if (!frame_decoder_.decode_frame(frame, on_records, as_span(selections))) {
     endpoint_.reject_datagram(DropCause::malformed, received_at);
   }
   return decoded_count;
+}
+
+void Master::report_unpaired_faults(NodeId source, Tick tick, std::span<const TaggedRecord> records,
+                                    Timestamp received_at) {
+  for (const TaggedRecord& tagged : records) {
+    const ZoneConfig* zone = engine_.find_unpaired_branch(tagged.record.terminal, tick);
+    if (const auto window = zone != nullptr ? idle_records_.find_fault_window(*zone, tick) : std::nullopt) {
+      engine_.add_unpaired_fault(*zone, *window, source, tick, received_at);
+    }
+  }
 }
 
 void Master::on_forwarded_evidence(const ForwardedEvidence& evidence, Timestamp received_at) {

@@ -56,6 +56,8 @@ class Master final : public Node, private DecisionListener, private FrameEvaluat
   /// A frame is urgent by its flag, or by DecisionEngine::is_urgent().
   bool detect_urgency(NodeId source, const Frame& frame);
   std::size_t evaluate_frame(std::size_t link_index, const Frame& frame, Timestamp received_at) override;
+  /// A fault can end within its trip delay, before a stalled substation's `records` of it arrive.
+  void report_unpaired_faults(NodeId source, Tick tick, std::span<const TaggedRecord> records, Timestamp received_at);
   void on_forwarded_evidence(const ForwardedEvidence& evidence, Timestamp received_at);
   void discard_records();
   bool on_acknowledgement(const Envelope& envelope, const Acknowledgement& acknowledgement);

@@ -187,6 +187,22 @@ void DecisionEngine::report_gap(std::uint32_t terminal_index, Tick previous_tick
   }
 }
 
+const ZoneConfig* DecisionEngine::find_unpaired_branch(TerminalId terminal, Tick tick) const {
+  const std::optional<std::uint32_t> index = store_.find_index(terminal);
+  if (!index || terminal_zones_[*index].branch >= zones_.size()) {
+    return nullptr;
+  }
+  const Zone& zone = zones_[terminal_zones_[*index].branch];
+  return zone.config.settings.trip_delay > 0ms && !is_complete(zone, tick) ? &zone.config : nullptr;
+}
+
+void DecisionEngine::add_unpaired_fault(const ZoneConfig& zone, const Window& window, NodeId source, Tick tick,
+                                        Timestamp received_at) {
+  const auto zone_index = static_cast<std::uint32_t>(&zone - zone_configs_.data());
+  zones_[zone_index].tracker.add_hidden_candidate({window, RefusalReason::missing_frames, {source}}, tick, received_at);
+  track_candidate(zone_index);
+}
+
 void DecisionEngine::select_zones(std::uint32_t terminal_index, const TerminalRecord& record, Tick tick) {
   const TerminalZones& membership = terminal_zones_[terminal_index];
   select_zone(membership.branch, is_disturbed(record.direction), tick);

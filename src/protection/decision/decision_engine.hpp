@@ -70,6 +70,12 @@ class DecisionEngine {
 
   /// Reports refusals. Every record received before `drained_until` has been passed to on_records(). Call it at least
   /// every few milliseconds.
+  /// Returns the branch of `terminal` if it has a trip delay, and its stored records of `tick` are incomplete.
+  const ZoneConfig* find_unpaired_branch(TerminalId terminal, Tick tick) const;
+  /// Refuses `window` of that `zone`, unless `tick` gets another report. The records of `source` showed the fault too
+  /// late.
+  void add_unpaired_fault(const ZoneConfig& zone, const Window& window, NodeId source, Tick tick,
+                          Timestamp received_at);
   void on_timer(Timestamp drained_until, bool is_clock_good = true);
 
   /// Calls `visit` with the window of each candidate and the time at which it is due for refusal.

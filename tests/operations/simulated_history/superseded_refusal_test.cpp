@@ -209,6 +209,19 @@ TEST(FaultInShortGap, KeepsTheRefusalOfTheMasterWithTheLongerGap) {
   EXPECT_THAT(history.list_fault_rows(), testing::Not(IsEmpty()));
 }
 
+TEST(FaultInLateFrames, HasARowIfItEndsWithinTheTripDelay) {
+  for (const int pause_time_ms : {495, 460}) {
+    const SimulatedHistory history(fmt::format(
+        "seed = 5103\nduration_ms = 3000\ngrid.substations = 4\nnetwork.delay_ms = [2, 5]\n"
+        "protection.trip_delay_ms = 100\nevent = [{{at_ms = 500, action = 'fault', name = 'f', local_clear_ms = 40, "
+        "type = 'ag', single_pole = true, reclose_after_ms = 300, element_name = 'line s0001-s0002 138kV #2'}}, "
+        "{{at_ms = {}, action = 'pause', target = 'terminal:f', duration_ms = 170}}]\n",
+        pause_time_ms));
+    EXPECT_THAT(history.get_report().violations, IsEmpty()) << pause_time_ms;
+    EXPECT_THAT(history.list_fault_rows(), testing::SizeIs(1)) << pause_time_ms;
+  }
+}
+
 TEST(FaultInShortGap, IsReportedByALoneMaster) {
   const SimulatedHistory history =
       simulate_fault_in_short_gap("{at_ms = 400, action = 'kill', target = 'area0-standby'}");
