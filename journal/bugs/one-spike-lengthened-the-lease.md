@@ -11,4 +11,6 @@ Stretching the episode to twice its peak was the alternative, but that would als
 
 **Result.** The lease was 8.7 ms instead of 30 at 130 s after the stalls. The estimate has since become [the largest of the last 8 s](../speculative-handover.md#the-estimator-kept), which needs no cap. Only the lease's length changes, which `spec/grants.pml` already lets vary in each round.
 
+The tester's script for the stalls is now invalid, because it expects a long lease 6 s after them. A copy that reads it after 3.2 s and kills the host after 10 s passes, and fails with 0.7.0.
+
 **Tests.** `DelaySpike.{OneSpikeOfAnyHeightAndLengthLeavesTheLeaseShort, LongStallsLengthenTheLeaseForUnderTenSeconds}`.
