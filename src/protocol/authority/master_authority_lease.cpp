@@ -38,8 +38,9 @@ void MasterAuthority::review_lease(Timestamp now) {
   // After a crash, the witnesses' grants must end before the watchdog's does.
   const Duration max_timeout = get_max_grant_length(area_) - kMarginAboveTimeout - compute_quorum_round_trip();
   const Duration timeout = compute_timeout(get_delay_tail());
-  // Once a host loss is late anyway, a lease below the longest only lapses more often.
-  const bool needs_longest_lease = get_delay_tail() > kNoisyTail && !is_handover_timely(timeout);
+  // Unlike jitter, bursts outlast a multiple of their tail. A loss of the host during a decision is late either way.
+  const bool has_bursts = std::max(round_trip_tail_.get_peak(), stall_tail_.get_peak()) > 2 * get_delay_tail();
+  const bool needs_longest_lease = get_delay_tail() > kNoisyTail && has_bursts && !is_handover_timely(timeout);
   requested_timeout_ = std::max(needs_longest_lease ? max_timeout : std::min(timeout, max_timeout), Duration{});
   // The next bid's claim must cover the bid interval, which may have grown.
   renew_watchdog_lease(now, is_area_disturbed_);

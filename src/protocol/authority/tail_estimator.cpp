@@ -32,13 +32,14 @@ void TailEstimator::add_sample(Duration value, Timestamp now) {
   } else if (Episode& smallest = *std::ranges::min_element(episodes_, {}, &Episode::peak); value > smallest.peak) {
     smallest = {value, now};
   }
-  tail_ = std::max(tail_, std::ranges::min(episodes_, {}, &Episode::peak).peak);
+  period_.tail = std::max(period_.tail, std::ranges::min(episodes_, {}, &Episode::peak).peak);
+  period_.peak = std::max(period_.peak, value);
 }
 
 void TailEstimator::expire_tail(Timestamp now) {
   if (std::chrono::abs(now - period_start_) >= kPeriodLength) {
     period_start_ = now;
-    previous_tail_ = std::exchange(tail_, Duration{});
+    previous_period_ = std::exchange(period_, {});
   }
 }
 

@@ -17,7 +17,9 @@ class TailEstimator {
   void add_sample(Duration value, Timestamp now);
   /// Call it at least once a second.
   void expire_tail(Timestamp now);
-  Duration get_tail() const { return std::max(tail_, previous_tail_); }
+  Duration get_tail() const { return std::max(period_.tail, previous_period_.tail); }
+  /// Returns the largest single sample of the same time.
+  Duration get_peak() const { return std::max(period_.peak, previous_period_.peak); }
 
  private:
   struct Episode {
@@ -25,11 +27,15 @@ class TailEstimator {
     Timestamp peak_at;
   };
 
+  struct Period {
+    Duration tail{};
+    Duration peak{};
+  };
+
   /// The largest ones of the last second.
   std::array<Episode, 4> episodes_{};
-  /// Of the period since `period_start_`, and of the one before it.
-  Duration tail_{};
-  Duration previous_tail_{};
+  Period period_;
+  Period previous_period_;
   Timestamp period_start_;
 };
 

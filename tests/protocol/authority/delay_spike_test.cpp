@@ -109,7 +109,20 @@ TEST_F(DelaySpike, StatusPredictsWhetherAHostLossIsOnTime) {
   EXPECT_TRUE(run_crash());
 }
 
-TEST_F(DelaySpike, LeaseThatIsTooLongForAHostLossOutlastsLargerSpikes) {
+TEST_F(DelaySpike, SpikesOfUnequalHeightsGiveTheLongestLease) {
+  for (const Duration height : {5ms, 5ms, 5ms, 5ms, 5ms, 12ms}) {
+    set_grant_delay(kNormalPath.delay + height);
+    area.run_for(7ms);
+    set_grant_delay(kNormalPath.delay);
+    area.run_for(150ms);
+  }
+  ASSERT_FALSE(get_lease().is_host_loss_on_time);
+  area.set_paths(witnesses, {kPrimary, kSecondary}, kCutPath);
+  area.drops_peer_grant_requests = true;
+  EXPECT_EQ(measure_vacancy(22ms), Duration{});
+}
+
+TEST_F(DelaySpike, EqualSpikesGiveALeaseOfOverTwiceTheirHeight) {
   for (int index = 0; index < 5; ++index) {
     set_grant_delay(kNormalPath.delay + 5ms);
     area.run_for(7ms);
@@ -119,7 +132,16 @@ TEST_F(DelaySpike, LeaseThatIsTooLongForAHostLossOutlastsLargerSpikes) {
   ASSERT_FALSE(get_lease().is_host_loss_on_time);
   area.set_paths(witnesses, {kPrimary, kSecondary}, kCutPath);
   area.drops_peer_grant_requests = true;
-  EXPECT_EQ(measure_vacancy(22ms), Duration{});
+  EXPECT_EQ(measure_vacancy(12ms), Duration{});
+}
+
+TEST_F(DelaySpike, BoundedJitterLeavesAnEarlierHostLossOnTime) {
+  area.set_paths(area.get_nodes(), area.get_nodes(), {4ms, 3ms});
+  area.run_for(5s);
+  ASSERT_FALSE(get_lease().is_host_loss_on_time);
+  area.kill_node(area.find_holder().value());
+  area.run_for(12ms);
+  EXPECT_TRUE(area.run_decision(kTarget));
 }
 
 TEST_F(DelaySpike, StallsOfBothMastersStopCausingLapses) {
