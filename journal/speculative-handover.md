@@ -30,7 +30,6 @@ Seeds 1 to 5 were also used for tuning.
 | With a memory of 9 s | 1 to 5 | 7.3% | | | 26 | 0.91 |
 | Lazy adoption and a lease of 3 ms | 1 to 5 | 7.9% | 36% | 56% | 360 | 1.71 |
 | Speculative handover | 11 to 15 | 6.5% | 22% | 51% | 378 | 0.99 |
-RESULT_ROWS
 
 ## Lazy adoption (kept)
 
@@ -45,9 +44,10 @@ My first version also delayed a substation's *first* epoch. That changed the out
 
 - **The tail is the largest of the last 4 to 8 s**, instead of halving each minute. A half-life of 2 s would recover as soon, but shortens the lease between bursts that are a few seconds apart.
   On real processes, five stalls of 150 ms gave a lease of 30 ms, and a host loss 10 s later was on time (2 of 2; late with 0.7.0).
-- **A lease that is too long for a host loss becomes the longest.** On 32 machines the baseline lacked authority for 25 of 4,080 faults, and 0.7.0 for 2. In most of the 23 that I listed, both masters staged their decisions, in a few bursts of delay.
-  My explanation is that the baseline no longer counts spikes of over 25 ms, one of which [pinned 0.7.0's lease](bugs/one-spike-lengthened-the-lease.md) at its maximum. A shorter memory would have added to that, and a lease of 15 ms serves a host loss no better than one of 30.
+- **After a burst, a lease that is too long for a host loss becomes the longest.** On 32 machines the baseline lacked authority for 25 of 4,080 faults, and 0.7.0 for 2. In most of the 23 that I listed, both masters staged their decisions, in a few bursts of delay.
+  My explanation is that the baseline no longer counts spikes of over 25 ms, one of which [pinned 0.7.0's lease](bugs/one-spike-lengthened-the-lease.md) at its maximum. A shorter memory would have added to that, and a lease of 15 ms serves a host loss in mid-decision no better than one of 30.
   With all three changes, none of 4,080 faults lacked authority on those machines, against 5 with 0.7.0 on the same seeds. All 40 faults that a host kill interrupted were late.
+  That build jumped at any tail over 2 ms, which was [wrong for plain jitter](bugs/longest-lease-after-plain-jitter.md). The jump now also needs one delay of twice the tail, and that condition has not run on many machines.
 - **Episodes under 2.5 ms are shorter.** `Handover.JitterCausesNoHandoverDuringDecisions` failed once lazy adoption had shifted its random numbers, and then failed with 8 of 12 seeds: four episodes of 50 ms took longer than its 200 ms to learn 1 ms of jitter. It now passes with all 12.
 
 ## The lease of 3 ms (lost)
