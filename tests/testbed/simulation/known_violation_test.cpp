@@ -70,5 +70,15 @@ event = [{at_ms = 100, action = "cut", target = "Ashford"},
               "P6: [A-Za-z]+ executed dead station Ashford .*, but no fault of that station had lasted for 250 ms"))));
 }
 
+TEST(KnownViolations, StuckBusBreakerBesideASecondBusFaultHasARow) {
+  const CampaignRun run = execute_campaign_run(
+      {.failure_class = FailureClass::stations, .area_sizes = std::array{5, 8}, .one_core_percent = 0}, 8400074);
+  EXPECT_THAT(
+      run.failures,
+      has_known_bug("a stuck breaker can have no row if another bus is faulted before its timeout", testing::IsEmpty(),
+                    testing::ElementsAre("P4: the breaker_failure stage of the fault on bus s0001 230kV at "
+                                         "438.000 ms was neither decided nor refused")));
+}
+
 }  // namespace
 }  // namespace wabp
