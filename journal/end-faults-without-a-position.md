@@ -28,7 +28,7 @@ The tracker's state shares the four bits of `EndState::failure_sides`, which onl
 ## Details that the cases needed
 
 - For a cycle after an opening, the far end's phasor holds the load that the near CT no longer balances. The other ends must exceed that load until then.
-- A restrike has the same pause. The tracker marks a pause that ended a forward overcurrent, and the rule then trips unless the voltages show a separation. A faulted checkpoint was the first proof, but the terminal discards those when its current returns. That ends the rule's part in the [refusal of a restrike](bugs/open-position-blocks-a-radial-line.md).
+- A restrike has the same pause. The tracker marks a pause that ended a forward overcurrent, and the rule then trips if the other closed ends have lost their voltage. **Wrong guess:** it first tripped unless the voltages showed a separation, and an independent tester (a model) tripped a healthy line beside a short parallel one. A faulted checkpoint was the first proof, but the terminal discards those when its current returns. That ends the rule's part in the [refusal of a restrike](bugs/open-position-blocks-a-radial-line.md).
 - **Wrong guess:** a valid closed position was first enough for an idle far end. The transient test then refused 6 more recloses, whose position channels never change.
   Such a position now counts only if the line's charging current is too small to contradict it, and if it has not stayed closed through the interruption of a fault.
 - In the first ticks the near voltage has changed by under the 0.02 pu that an undisturbed end may hide, so the rule waits 8 ticks. That delayed every fault of an unloaded radial line by 6 ms.

@@ -134,6 +134,10 @@ void BusMonitor::update_records(const Measurement& measurement, bool is_clock_go
   }
 
   references_.add_sample(sample_);
+  const TerminalSet unmeasured = has_two_cores_ ? two_cores_.get_unmeasured_terminals() : TerminalSet{};
+  if (const TerminalSet returned = std::exchange(unmeasured_terminals_, unmeasured) & ~unmeasured; returned.any()) {
+    references_.replace_currents(sample_, returned);
+  }
   const Reference oldest = references_.get_oldest(tick);
   const Reference newest = references_.get_newest(tick);
   const BusConditions conditions = assess_conditions(measurement.buses[bus_index_], oldest);
@@ -143,7 +147,7 @@ void BusMonitor::update_records(const Measurement& measurement, bool is_clock_go
   for (std::size_t position = 0; position < terminals_.size(); ++position) {
     Terminal& terminal = terminals_[position];
     TerminalRecord& record = records[terminal.index];
-    if (tick < terminal.reference_tick) {
+    if (unmeasured[position]) {
       invalidate_record(measurement, terminal, record);
       continue;
     }
@@ -250,8 +254,6 @@ bool BusMonitor::read_sample(const Measurement& measurement) {
     readings_[position] = &reading;
     if (unmeasured[position]) {
       sample_.currents[position] = sample_.tick_currents[position] = {};
-      terminals_[position].reference_tick = last_reference_tick_ =
-          get_checkpoint_tick(sample_.tick) + kCheckpointInterval * static_cast<int>(get_history_length(terminals_));
       continue;
     }
     if (!reading.is_valid || !std::isfinite(reading.second_harmonic_pu + sum_norms(reading.tick_current))) {
@@ -328,13 +330,37 @@ std::uint16_t BusMonitor::update_bus_age(std::uint8_t flags) {
   const TerminalRecord record{.flags = flags};
   const bool has_skipped_tick = std::exchange(last_valid_tick_, tick) != tick - 1ms;
   if (record.has_flag(TerminalFlag::bus_unbalanced) || record.is_degraded() || has_skipped_tick ||
-      tick < last_reference_tick_) {
+      unmeasured_terminals_.any()) {
     balanced_after_ = tick;
   }
   if (record.has_flag(TerminalFlag::bus_unbalanced)) {
     return encode_age(tick, bus_window_start_);
   }
   return tick < balanced_after_ + kMaxPickupDuration ? encode_age(tick + 1ms, balanced_after_) : 0;
+}
+
+/// Returns whether a fault may be on the bus section or beyond an unmeasured terminal: the other terminals together
+/// feed the disturbance, or the voltage has collapsed without any change of their currents.
+bool BusMonitor::may_have_unmeasured_fault(const BusConditions& conditions) const {
+  if (unmeasured_terminals_.none() || !conditions.is_voltage_disturbed) {
+    return false;
+  }
+  const Reference reference = references_.get_oldest(sample_.tick);
+  ThreePhase sum{};
+  double largest_change_pu = 0;
+  for (std::size_t position = 0; position < terminals_.size(); ++position) {
+    const ThreePhase change = unmeasured_terminals_[position]
+                                  ? ThreePhase{}
+                                  : subtract_phasors(sample_.currents[position], reference.get_current(position));
+    sum = add_phasors(sum, change);
+    largest_change_pu = std::max(largest_change_pu, get_max_magnitude(change));
+  }
+  if (largest_change_pu < kMinLoadCurrentPu) {
+    return conditions.lowest_voltage_pu < kLostVoltagePu;
+  }
+  return get_max_magnitude(sum) > kMinLoadCurrentPu + kLoadChangeRatio * largest_change_pu &&
+         has_voltage_fallen(sample_.voltage, conditions.superimposed_voltage) &&
+         is_reverse_change(conditions.superimposed_voltage, sum, kMinReverseVoltagePu);
 }
 
 /// Returns the flags that all terminals of the bus section share, and updates the start of its window.
@@ -344,7 +370,9 @@ std::uint8_t BusMonitor::compute_flags(const BusConditions& conditions, bool is_
   const bool is_standing = state != BusState::balanced && state != BusState::faulted &&
                            sample_.tick >= conditions.verdict.onset + kMaxPickupDuration;
   // Behind a standing mismatch, any voltage disturbance may be a bus fault.
-  if (is_standing && conditions.is_voltage_disturbed && sample_.tick >= bus_window_start_ + kMaxPickupDuration) {
+  const bool may_be_faulted = may_have_unmeasured_fault(conditions);
+  if (((is_standing && conditions.is_voltage_disturbed) || may_be_faulted) &&
+      sample_.tick >= bus_window_start_ + kMaxPickupDuration) {
     bus_window_start_ = sample_.tick;
   } else if (conditions.is_faulted()) {
     bus_window_start_ = conditions.verdict.onset;
@@ -353,7 +381,8 @@ std::uint8_t BusMonitor::compute_flags(const BusConditions& conditions, bool is_
   const auto get_bit = [](TerminalFlag flag, bool value) { return value ? to_underlying(flag) : 0U; };
   return get_bit(TerminalFlag::bad_quality,
                  !is_clock_good || !has_reference_ || (is_mismatch_unconfirmed_ && conditions.is_faulted())) |
-         get_bit(TerminalFlag::bus_unbalanced, conditions.is_faulted() || (state != BusState::balanced && is_recent)) |
+         get_bit(TerminalFlag::bus_unbalanced,
+                 conditions.is_faulted() || ((state != BusState::balanced || may_be_faulted) && is_recent)) |
          get_bit(TerminalFlag::bus_faulted, conditions.is_faulted()) |
          get_bit(TerminalFlag::instrument_failed,
                  has_failed_vt_ || is_standing || state == BusState::ct_failed || conditions.verdict.has_failed_pair);

@@ -45,8 +45,6 @@ class BusMonitor {
     /// In SubstationConfig::terminals.
     std::size_t index = 0;
     TerminalMonitor monitor;
-    /// Before this tick, a reference lacks its current because it was unmeasured.
-    Tick reference_tick{};
   };
 
   static std::vector<Terminal> make_terminals(const SubstationConfig& config, const BusConfig& bus);
@@ -61,6 +59,7 @@ class BusMonitor {
   BusConditions assess_conditions(const BusMeasurement& bus, const Reference& reference);
   bool is_voltage_loss_unexplained(const Reference& reference) const;
   bool has_load_without_voltage() const;
+  bool may_have_unmeasured_fault(const BusConditions& conditions) const;
   std::uint8_t compute_flags(const BusConditions& conditions, bool is_clock_good);
   std::uint16_t update_bus_age(std::uint8_t flags);
 
@@ -95,8 +94,8 @@ class BusMonitor {
   int load_without_voltage_count_ = 0;
   /// The bays of a double busbar that are on another busbar than the VT.
   TerminalSet foreign_terminals_;
-  /// The latest Terminal::reference_tick.
-  Tick last_reference_tick_;
+  /// TwoCoreSupervisor::get_unmeasured_terminals() of the last valid sample.
+  TerminalSet unmeasured_terminals_;
   bool is_coupled_zone_unbalanced_ = false;
 };
 

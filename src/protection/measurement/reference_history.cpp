@@ -68,6 +68,14 @@ void ReferenceHistory::discard_cleared_currents(const BusSample& sample, std::si
   }
 }
 
+void ReferenceHistory::replace_currents(const BusSample& sample, TerminalSet terminals) {
+  for (BusSample& reference : samples_) {
+    for (std::size_t position = 0; position < sample.currents.size(); ++position) {
+      reference.currents[position] = terminals[position] ? sample.currents[position] : reference.currents[position];
+    }
+  }
+}
+
 void ReferenceHistory::track_frequency(const BusSample& sample) {
   const BusSample& previous = samples_.front();
   if (std::min(get_max_magnitude(sample.voltage), get_max_magnitude(previous.voltage)) < kMinTrackingVoltagePu) {

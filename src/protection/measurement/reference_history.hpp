@@ -33,6 +33,9 @@ class ReferenceHistory {
   /// the references from its first change on. Otherwise a fault that returns would be compared with its own current.
   void discard_cleared_currents(const BusSample& sample, std::size_t position);
 
+  /// Gives `terminals`, which have been unmeasured, the currents of `sample` as every reference.
+  void replace_currents(const BusSample& sample, TerminalSet terminals);
+
   /// Returns the pre-fault reference of the superimposed quantities. Requires one earlier call of add_sample().
   Reference get_oldest(Tick tick) const { return make_reference(samples_.back(), tick); }
   Reference get_newest(Tick tick) const { return make_reference(samples_.front(), tick); }

@@ -97,16 +97,25 @@ bool has_independent_sibling(ZoneRecords records, const TerminalRecord& record) 
          });
 }
 
+/// Returns whether `other` has lost its voltage, and much more of it than `record`, as the load of a radial line does.
+/// A restrike of `record` then trips no live plant.
+bool has_lost_voltage(const TerminalRecord& other, const TerminalRecord& record) {
+  constexpr double kMinLostVoltagePu = 0.8;
+  return other.end.voltage_change > kMinLostVoltagePu * EndState::kChangeUnitsPerPu &&
+         100 * other.end.voltage_change > kRefutingChangePercent * record.end.voltage_change;
+}
+
 bool may_breaker_be_open(const ZoneSettings& settings, ZoneRecords records, const TerminalRecord& record) {
   if (record.direction == Direction::open || record.has_flag(TerminalFlag::tripped)) {
     return false;
   }
-  // A current that returns to the fault that the breaker has interrupted is a restrike, unless the voltages refute
-  // that.
-  // Without a trip delay, the zone's own fault has already tripped it.
+  // Without a trip delay, the zone's own fault has already tripped it, so there is no restrike to trip.
   if (record.get_conduction() == Conduction::resumed_after_fault && get_trip_delay(settings) > 0ms) {
-    return has_separate_live_end(records, record) ||
-           (reads_closed(&record) && has_independent_sibling(records, record));
+    if (reads_closed(&record)) {
+      return has_separate_live_end(records, record) || has_independent_sibling(records, record);
+    }
+    return std::ranges::any_of(
+        records, [&](const TerminalRecord* other) { return reads_closed(other) && !has_lost_voltage(*other, record); });
   }
   return (reads_closed(&record) ? has_independent_sibling(records, record) ||
                                       (has_new_current(record) && has_separate_live_end(records, record))

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "protection/rule/config_hash.hpp"
+#include "protection/rule/end_fault.hpp"
 #include "protection/rule/line_model.hpp"
 #include "protection/rule/refusal_format.hpp"
 #include "protection/rule/window_tracker.hpp"
@@ -89,6 +90,41 @@ TEST_F(FaultRuleTest, RestrikeOntoARadialLinesFaultIsNoEndFault) {
   model.state.is_closed = true;
   model.state.line_fault_pu = kBoltedThreePhaseFault;
   EXPECT_THAT(model.collect_trips(kLineZone, 130ms), testing::Not(testing::IsEmpty()));
+}
+
+TEST_F(FaultRuleTest, CurrentAfterAnInterruptedFaultMayBeAnEndFaultUnlessTheFarEndIsDead) {
+  ZoneSettings settings = kDefaultLineSettings;
+  settings.trip_delay = 100ms;
+  TerminalRecord near{.direction = Direction::forward, .end = {.voltage_change = 100}};
+  near.currents = {.exponent = 4, .mantissas = {2560}};
+  near.set_conduction(Conduction::resumed_after_fault);
+  TerminalRecord far{.direction = Direction::weak_infeed, .end = {.voltage_change = 95}};
+  far.set_flag(TerminalFlag::breaker_closed);
+  far.set_conduction(Conduction::passive);
+  const std::array<const TerminalRecord*, 2> records{&near, &far};
+  EXPECT_TRUE(may_be_end_fault(settings, records));
+  far.end.voltage_change = 200;
+  EXPECT_FALSE(may_be_end_fault(settings, records));
+}
+
+TEST_F(FaultRuleTest, BusFaultBesideAnUnmeasuredBayIsACandidate) {
+  model = LineModel(kDefaultLineSettings, {.has_second_cores = true});
+  model.state.are_line_cores_valid = false;
+  EXPECT_FALSE(model.evaluate_rule(kBusZones[0], model.advance_time(400ms).back()).window);
+  model.state.bus_fault_pu = kBoltedThreePhaseFault;
+  const RuleResult result = model.evaluate_rule(kBusZones[0], model.advance_time(10ms).back());
+  EXPECT_TRUE(result.window);
+  EXPECT_FALSE(result.is_trip);
+}
+
+TEST_F(FaultRuleTest, TripsLineSoonAfterItsCtHasReturned) {
+  model = LineModel(kDefaultLineSettings, {.has_second_cores = true});
+  model.state.are_line_cores_valid = false;
+  model.advance_time(400ms);
+  model.state.are_line_cores_valid = true;
+  model.advance_time(45ms);
+  model.state.line_fault_pu = kBoltedThreePhaseFault;
+  EXPECT_THAT(model.collect_trips(kLineZone, 60ms), testing::Not(testing::IsEmpty()));
 }
 
 TEST_F(FaultRuleTest, TripsLineWithoutInfeedAtOneEnd) {

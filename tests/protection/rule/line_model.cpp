@@ -105,6 +105,7 @@ std::vector<LineRecords> LineModel::advance_time(std::chrono::milliseconds durat
                               {{channels[3 * end], true}},
                               {{{channels[3 * end + 1], true, 0, filter_.front()[3 * end + 1]}, is_closed},
                                {{channels[3 * end + 2], true, 0, filter_.front()[3 * end + 2]}}}};
+      measurement.terminals[0].is_valid = end == 1 || state.are_line_cores_valid;
       for (TerminalMeasurement& terminal : measurement.terminals) {
         terminal.second_core = state.has_second_cores ? std::optional<CoreMeasurement>(terminal) : std::nullopt;
       }

@@ -39,6 +39,8 @@ struct LineState {
   Phasor vt_gain = 1;
   /// A further gain of phase A in both CTs.
   Phasor phase_a_ct_gain = 1;
+  /// Of the line's CT at end 0.
+  bool are_line_cores_valid = true;
 };
 
 inline constexpr std::array<double, 3> kBoltedGroundFault{1e4, 0, 0};

@@ -114,7 +114,10 @@ bool TwoCoreSupervisor::update_cts(std::span<const TerminalMeasurement* const> m
                               ? cts_[position].add_measurement(
                                     swing_filter_.filter_terminal(position, *measurements[position]), voltage_, state)
                               : cts_[position].add_measurement(*measurements[position], voltage_, state);
-    terminal.unusable_tick_count = has_core ? 0 : std::min(terminal.unusable_tick_count + 1, kMaxGapTickCount);
+    // A fault that begins in the gap has no reference, and is reported for the suspended section.
+    const int counted_ticks = voltage_.find_low_phases().none() ? 1 : 0;
+    terminal.unusable_tick_count =
+        has_core ? 0 : std::min(terminal.unusable_tick_count + counted_ticks, kMaxGapTickCount);
     unmeasured_terminals_[position] = terminal.unusable_tick_count == kMaxGapTickCount;
     is_usable &= has_core || unmeasured_terminals_[position];
     is_metered_ &= has_core && measurements[position]->is_metered;
