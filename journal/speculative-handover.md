@@ -30,6 +30,11 @@ Seeds 1 to 5 were also used for tuning.
 | With a memory of 9 s | 1 to 5 | 7.3% | | | 26 | 0.91 |
 | Lazy adoption and a lease of 3 ms | 1 to 5 | 7.9% | 36% | 56% | 360 | 1.71 |
 | Speculative handover | 11 to 15 | 6.5% | 22% | 51% | 378 | 0.99 |
+| 0.7.0 | 21 to 25 | 8.6% | 16 of 19 | 16 of 18 | 23 | 0.89 |
+| **Kept**, with the other changes since 0.7.0 | 21 to 25 | 8.1% | 18 of 19 | 18 of 18 | 17 | 0.89 |
+
+With process pauses (seeds 21 to 23), the kept design missed 5 of 55 interrupted faults and 110 of 1,145 others, and 0.7.0 7 of 54 and 102 of 1,146.
+On quiet paths, the six classes of a holder's host failure missed 23 of 1,500 faults against 25 with 0.7.0, none of them eligible (`--substations 10 16 --runs 5 --seed 77000000`).
 
 ## Lazy adoption (kept)
 
