@@ -25,7 +25,7 @@ Each added element of its kind there lists it as a predecessor, unless it is a k
 - A removed branch also reaches along the added branches, up to the ends of other removed ones. That covers any number of sections. Without the limit, renaming every line would pair all with all.
 - A removed substation's plant also reaches its former neighbors, the substations that added lines lead to from there, and one that has a bus of the same name.
 - An entry stays until its id returns. It has no effect unless an order on it is in force, and the planner refuses a removal if it sees one. It cannot expire at a deployment, because the planner does not learn of those.
-- A zone that is added in another area than an unmatched one needs a rollout, which reads the former area's orders.
+- A zone that is added in another area than an unmatched one needs a rollout, which reads every area's orders on its predecessors. [It has no former area](bugs/added-line-took-another-areas-mode.md).
 
 ## Wrong guess
 
@@ -48,5 +48,5 @@ The revision oracle now follows a block of every breaker and line through all la
 
 ## What remains
 
-- Only one former area is read for an added zone, and none that has been merged away since the removal.
+- No area that has been merged away since the removal is read for an added zone.
 - A removal that an earlier release planned has no entry.

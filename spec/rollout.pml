@@ -9,6 +9,9 @@
  * with any subcommand. One `wabp block` runs at the same time, from the plan's directory or from another one.
  * rollout_copy.pml adds reversals, a revoked key and copies of the directory.
  *
+ * With OUTDATED_FILES, area FORMER starts with files from before the running ones, in which the zone has another id.
+ * Its nodes get the running files together, at any time. After an abort, a later revision may return that id.
+ *
  * Each SKIP_ macro removes one rule and must make the assertion fail.
  */
 
@@ -18,12 +21,17 @@
 #define LOST_DISK_BUDGET 1
 #endif
 #define VOTER_COUNT 2
+#if defined(SKIP_OUTDATED_RELEASE) || defined(SKIP_SAVED_RELEASE)
+#define OUTDATED_FILES
+#endif
 
 #define FORMER 0
 #define NEW 1
 #define BLOCK 1
 #define RELEASE 2
 #define ADOPT 4
+#define OUTDATED_RELEASE 8
+#define OUTDATED_ADOPT 16
 
 /* RolloutPhase */
 mtype = { planned, released, adopting, restoring, finished }
@@ -34,6 +42,13 @@ bool is_block_saved;
 /* RolloutState::accepts_orders */
 bool accepts_orders;
 bool is_directory_locked;
+/* RolloutState::orders has the release of the outdated id. */
+bool is_release_saved;
+#ifdef OUTDATED_FILES
+bool runs_outdated_id = true;
+#else
+bool runs_outdated_id;
+#endif
 
 byte voter_tables[2 * VOTER_COUNT];
 /* The orders that a write quorum of each area has stored, and that every recovery therefore finds. */
@@ -51,8 +66,17 @@ bool is_block_issued, is_block_confirmed, has_blocked_trip, is_left_unarmed, is_
 #else
 #define IS_ADOPTED_IN_NEW(table) (HAS(table, ADOPT) && !HAS(table, RELEASE))
 #endif
+#define IS_ADOPTED_IN_FORMER(table) \
+  (runs_outdated_id -> !HAS(table, OUTDATED_RELEASE) || HAS(table, OUTDATED_ADOPT) \
+                     : !HAS(table, RELEASE) || HAS(table, ADOPT))
 #define IS_ADOPTED(area, table) \
-  (((area) == FORMER && (!HAS(table, RELEASE) || HAS(table, ADOPT))) || ((area) == NEW && IS_ADOPTED_IN_NEW(table)))
+  (((area) == FORMER && IS_ADOPTED_IN_FORMER(table)) || ((area) == NEW && IS_ADOPTED_IN_NEW(table)))
+#define RELEASES (RELEASE | (is_release_saved -> OUTDATED_RELEASE : 0))
+#ifdef SKIP_SAVED_RELEASE
+#define ADOPTS(area) (ADOPT | ((area) == FORMER && runs_outdated_id -> OUTDATED_ADOPT : 0))
+#else
+#define ADOPTS(area) (ADOPT | ((area) == FORMER && is_release_saved -> OUTDATED_ADOPT : 0))
+#endif
 #define CAN_TRIP (IS_ADOPTED(breaker_area, breaker_tables[breaker_area]) && !HAS(breaker_tables[breaker_area], BLOCK))
 
 inline store_at_voter(area, order, voter) {
@@ -104,10 +128,10 @@ inline arm_zone(area, next_phase) {
 #endif
   :: else
   fi;
-  breaker_tables[area] = breaker_tables[area] | ADOPT;
-  store_order(area, ADOPT);
+  breaker_tables[area] = breaker_tables[area] | ADOPTS(area);
+  store_order(area, ADOPTS(area));
   atomic {
-    apply_at_breaker(area, ADOPT);
+    apply_at_breaker(area, ADOPTS(area));
     phase = finished;
     accepts_orders = false;
     is_left_unarmed = !is_block_issued && !CAN_TRIP;
@@ -128,11 +152,14 @@ end:
        if
        /* begin */
        :: phase == planned ->
-          store_order(FORMER, RELEASE);
-#ifndef SKIP_RELEASE_AT_BREAKER
-          apply_at_breaker(FORMER, RELEASE);
+#ifndef SKIP_OUTDATED_RELEASE
+          is_release_saved = is_release_saved || runs_outdated_id;
 #endif
-          d_step { is_block_saved = HAS(view, BLOCK); phase = released; accepts_orders = true }
+          store_order(FORMER, RELEASES);
+#ifndef SKIP_RELEASE_AT_BREAKER
+          apply_at_breaker(FORMER, RELEASES);
+#endif
+          d_step { is_block_saved = HAS(view, BLOCK); phase = released; accepts_orders = !is_release_saved }
        /* commit */
        :: (phase == released || phase == adopting) && !is_new_released -> arm_zone(NEW, adopting)
        /* abort */
@@ -208,6 +235,15 @@ end:
        voter = 0
      }
   :: d_step { is_block_confirmed && CAN_TRIP -> has_blocked_trip = true; assert(!has_blocked_trip) }
+#ifdef OUTDATED_FILES
+  :: d_step { runs_outdated_id -> runs_outdated_id = false }
+  :: d_step {
+       phase == finished && HAS(stored_orders[FORMER], ADOPT) && breaker_area == FORMER ->
+       runs_outdated_id = true;
+       is_left_unarmed = !is_block_issued && !CAN_TRIP;
+       assert(!is_left_unarmed)
+     }
+#endif
 #ifdef REACH_MOVED_BLOCK
   :: d_step {
        phase == finished && breaker_area == NEW && is_block_confirmed && HAS(stored_orders[FORMER], BLOCK) ->

@@ -16,3 +16,5 @@ arm it again, so `begin` exits with 1 and asks for the files of `DIR/running`. R
 **What remains:** `begin` sees only the masters that answer. A master with older files than its peer, which is down during `begin` and returns while that peer is down, could still confirm such a block.
 
 **Tests:** `StationOrderTest.BeginReleasesTheZonesOfMastersThatMissedAnEarlierRevision` and `BeginIsRefusedWhileARemainingZoneOfTheMastersHasPlantThatMoves`.
+
+**Model:** `spec/rollout.pml` with `OUTDATED_FILES` has 15,385,588 states and no violation. Without the release, it trips under a confirmed block. It gives all nodes of the former area the same files, so it does not show what remains.

@@ -1,6 +1,7 @@
 #include "node/master/order_dispatcher.hpp"
 
 #include "protocol/orders/order_signature.hpp"
+#include "protocol/orders/rollout_state.hpp"
 #include "protocol/orders/target_location.hpp"
 
 namespace wabp {
@@ -53,12 +54,13 @@ OrderResult OrderDispatcher::submit_order(const SignedOrder& signed_order, Times
   if (!has_valid_time(order, now)) {
     return OrderResult::expired;
   }
-  // An inhibition outlasts its target's removal from the area, so a reversal may name any target. So may a `release` or
-  // a `revoke`, which can follow a change of the files.
+  // An inhibition outlasts its target's removal from the area, so a reversal may name any target. So may an order on
+  // ownership, which can follow a change of the files.
   const bool needs_no_target =
-      (is_reversal(order.action) || order.action == OrderAction::release || order.action == OrderAction::revoke) &&
-      order.area == config_.area.id;
-  if ((!needs_no_target && !concerns_substation(order, config_.zones, std::nullopt)) ||
+      (is_reversal(order.action) || sets_ownership(order.action)) && order.area == config_.area.id;
+  OperatorOrder first_generation = order;
+  first_generation.zone_generation = order.ownership_id == kRemovedTargetOwnershipId ? 0 : order.zone_generation;
+  if ((!needs_no_target && !concerns_substation(first_generation, config_.zones, std::nullopt)) ||
       targets_other_plant(order, config_.zones)) {
     return OrderResult::unknown_target;
   }

@@ -67,6 +67,36 @@ std::vector<OperatorOrder> list_unbound_predecessors(const MasterClients& master
   return predecessors;
 }
 
+/// Returns a copy of `order` that binds none of its successors `targets` in `zones`, but its own target when that
+/// returns or is replaced later. Returns nullopt unless that target is on a branch with an end that `targets` lack.
+std::optional<OperatorOrder> make_removed_target_copy(const OperatorOrder& order,
+                                                      const std::set<std::uint32_t>& targets,
+                                                      const std::vector<ZoneConfig>& zones) {
+  if (!order.location || targets.contains(order.target)) {
+    return std::nullopt;
+  }
+  std::set<NodeId> missing_ends(order.location->branch_substations.begin(), order.location->branch_substations.end());
+  OperatorOrder copy = quote_order(order);
+  for (const std::uint32_t target : targets) {
+    const OperatorOrder successor{.scope = order.scope, .target = target};
+    const TargetLocation location = find_target_location(successor, zones).value_or(TargetLocation{});
+    const SubstationSet& ends = location.branch_substations;
+    // The bus zone that remains of a branch's node is not that branch.
+    if (ends.empty() && location.zone_kind == order.location->zone_kind) {
+      return std::nullopt;
+    }
+    std::erase_if(missing_ends, [&](NodeId end) { return std::ranges::count(ends, end) > 0; });
+    for (const ZoneConfig& zone : zones) {
+      for (const OperatorOrder& predecessor : list_predecessor_orders(zone, successor)) {
+        if (predecessor.target == order.target) {
+          copy.zone_generation = std::max(copy.zone_generation, predecessor.zone_generation + 1);
+        }
+      }
+    }
+  }
+  return missing_ends.empty() || have_same_setting(copy, order) ? std::nullopt : std::optional(copy);
+}
+
 /// Lifts the inherited orders of one area.
 class InheritedOrderLifter {
  public:
@@ -204,6 +234,14 @@ class InheritedOrderLifter {
       text += fmt::format("{} keeps the {} that it shared with this {}.\n", format_target(copy), get_name(order.action),
                           get_name(order.scope));
     }
+    if (const std::optional<OperatorOrder> copy = make_removed_target_copy(order, targets, get_zones(master));
+        copy && order.target != reversal_.target) {
+      confirm_order(*copy);
+      text +=
+          fmt::format("The removed {0} for which the {1} was given keeps it. To lift that too, use --{0} {2}id:{3}.\n",
+                      get_name(order.scope), get_name(order.action),
+                      order.scope == OrderScope::breaker ? "unknown/" : "", order.target);
+    }
     OperatorOrder reversal = reversal_;
     reversal.target = order.target;
     reversal.location = order.location;
@@ -215,7 +253,8 @@ class InheritedOrderLifter {
   void confirm_order(OperatorOrder order) const {
     order.area = area_masters_.front().running->config.master.area.id;
     order.issued_at = {};
-    order.ownership_id = 0;
+    order.ownership_id =
+        is_inhibiting(order.action) && list_running_targets(order).empty() ? kRemovedTargetOwnershipId : 0;
     if (const OrderReport report = execute_order(masters_, area_masters_, order, key_, timeout_);
         !report.is_confirmed || (report.is_moved && is_inhibiting(order.action))) {
       throw std::runtime_error(fmt::format(

@@ -82,7 +82,15 @@ RolloutProcedure::AreaZones RolloutProcedure::group_zones(Side side) const {
 std::map<AreaId, ZoneId> RolloutProcedure::list_source_areas() const {
   std::map<TerminalId, ZoneId> breakers;
   std::map<AreaId, ZoneId> areas;
+  const ZonesById running_zones = index_master_zones(files_.running);
+  const auto is_running = [&](const ZonePredecessor& predecessor) { return running_zones.contains(predecessor.zone); };
   for (const MovedZone& zone : zones_) {
+    // The files do not say which area has the orders on a predecessor that an earlier revision removed.
+    if (!zone.running && !std::ranges::all_of(zone.planned.get_predecessors(), is_running)) {
+      for (const MasterConfig& master : files_.running) {
+        areas.try_emplace(master.area.id, zone.planned.id);
+      }
+    }
     for (const ZoneTerminal& breaker : zone.planned.breakers) {
       breakers[breaker.terminal] = zone.planned.id;
     }
@@ -183,10 +191,44 @@ bool RolloutProcedure::add_outdated_zone_orders(OrderAction action, std::vector<
         }
         batch.orders.push_back(order);
         has_outdated_zone = true;
+        // An abort must not undo the release of an earlier rollout.
+        if (action == OrderAction::release && zone.inhibition != Alarm::rollout_awaits_files) {
+          OperatorOrder release = order;
+          release.area = batch.area;
+          state_.merge_order(release);
+        }
       }
     }
   }
   return has_outdated_zone;
+}
+
+void RolloutProcedure::add_outdated_zone_areas() {
+  for (const OperatorOrder& saved : state_.orders) {
+    for (MovedZone& zone : zones_) {
+      if (saved.action == OrderAction::release && saved.area != zone.planned.area &&
+          continues_zone(zone.planned, ZoneId{saved.target}, 0)) {
+        zone.predecessor_areas.insert(saved.area);
+      }
+    }
+  }
+}
+
+void RolloutProcedure::add_outdated_zone_adoptions(std::vector<OrderBatch>& batches) {
+  for (const OperatorOrder& saved : state_.orders) {
+    if (saved.action != OrderAction::release) {
+      continue;
+    }
+    auto batch = std::ranges::find(batches, saved.area, &OrderBatch::area);
+    if (batch == batches.end()) {
+      batch = batches.insert(batch, make_batch(saved.area, {}));
+    }
+    batch->orders.push_back(make_ownership_order(OrderAction::adopt, ZoneId{saved.target}, saved.ownership_id));
+  }
+  // The state of `begin` may be lost.
+  if (options_.skips_block_check) {
+    add_outdated_zone_orders(OrderAction::adopt, batches);
+  }
 }
 
 OrderBatch RolloutProcedure::make_barrier_batch(AreaId area, ZoneId zone) {
@@ -441,7 +483,7 @@ void RolloutProcedure::arm_zones(Side side, RolloutPhase phase) {
     save_phase(phase, false);
   }
   if (side == Side::running) {
-    add_outdated_zone_orders(OrderAction::adopt, adoptions);
+    add_outdated_zone_adoptions(adoptions);
   }
   confirm_arming(side, std::move(adoptions));
 }
@@ -478,6 +520,7 @@ void RolloutProcedure::begin_rollout() {
   }
   // An abort could not apply a saved order to an outdated zone.
   stops_all_trips &= !add_outdated_zone_orders(OrderAction::release, batches);
+  add_outdated_zone_areas();
   state_.began_at = port_.read_time();
   save_phase(RolloutPhase::planned, false);
   merge_initial_shadow_modes();

@@ -28,7 +28,9 @@ class RolloutProcedure {
   /// `port` and `files` must outlive the procedure.
   RolloutProcedure(OrderPort& port, const RolloutFiles& files, std::vector<MovedZone> zones, RolloutState state,
                    RolloutOptions options)
-      : port_(port), files_(files), zones_(std::move(zones)), state_(std::move(state)), options_(std::move(options)) {}
+      : port_(port), files_(files), zones_(std::move(zones)), state_(std::move(state)), options_(std::move(options)) {
+    add_outdated_zone_areas();
+  }
 
   void begin_rollout();
   /// After these two, the caller discards the state.
@@ -53,8 +55,13 @@ class RolloutProcedure {
   OrderBatch make_batch(AreaId area, const std::vector<const ZoneConfig*>& zones);
   /// A plan may be revised twice before it is deployed, so that masters have files from before the running ones. Adds
   /// an order with `action` to `batches` for each predecessor of a moved zone that only such files have, and returns
-  /// whether there was one. Throws if one of those predecessors remains in its area.
+  /// whether there was one. Adds each new release to the state. Throws if one of those predecessors remains in its
+  /// area.
   bool add_outdated_zone_orders(OrderAction action, std::vector<OrderBatch>& batches);
+  /// Adds the area of each release in the state to MovedZone::predecessor_areas of that zone's successors.
+  void add_outdated_zone_areas();
+  /// Adds an `adopt` to `batches` for each release in the state, whichever files the masters run by now.
+  void add_outdated_zone_adoptions(std::vector<OrderBatch>& batches);
   /// Returns whether `zone`, as `master` of `area` runs it, has plant that a moved zone takes to another area.
   bool has_leaving_plant(AreaId area, NodeId master, ZoneId zone) const;
   std::vector<OrderBatch> make_ownership_batches(Side side, OrderAction action);

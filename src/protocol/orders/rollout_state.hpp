@@ -4,6 +4,10 @@
 
 namespace wabp {
 
+/// The OperatorOrder::ownership_id of the copy that keeps an inhibition on a removed target while its successor is
+/// unblocked. It names a later generation of that target, and so binds no running zone.
+inline constexpr std::uint32_t kRemovedTargetOwnershipId = UINT32_MAX;
+
 /// A zone that trips only once its `planned` area has adopted it.
 struct MovedZone {
   ZoneConfig planned;
@@ -41,7 +45,7 @@ struct RolloutState {
   /// No moved zone can trip before a command has read `orders` again.
   bool accepts_orders = false;
   Timestamp began_at;
-  /// The latest known order on each block and shadow mode of the moved zones, their breakers and their areas.
+  /// The latest known block and shadow mode of the moved zones, their breakers and areas, and outdated zones' releases.
   std::vector<OperatorOrder> orders;
 
   /// Returns the element of `orders` on the setting of `order`, or nullptr.

@@ -48,6 +48,22 @@ class StationOrderTest : public TwoAreaTest {
     }
   }
 
+  /// Plans the removal of the tie line L4, and returns its row.
+  std::string remove_tie_line() const {
+    const std::string rows = directory.read_file("grid/lines.csv");
+    const std::size_t start = rows.find("L4,");
+    std::string row = rows.substr(start, rows.find('\n', start) + 1 - start);
+    edit_grid(row, "");
+    revise_plan("run");
+    return row;
+  }
+
+  /// Plans the line L40 inside area 1, at an end of the removed L4, whose row was `row`.
+  void add_line_at_former_tie_line(const std::string& row) const {
+    append_rows("lines.csv", boost::replace_all_copy(row, "L4,Dunmere,ALD_N2", "L40,Dunmere,Farrow"));
+    revise_plan("run");
+  }
+
   void start_with_copy() {
     copy_plan();
     connect_copy();
@@ -243,18 +259,103 @@ TEST_F(StationOrderTest, BeginIsRefusedWhileARemainingZoneOfTheMastersHasPlantTh
 TEST_F(StationOrderTest, BlockOfARemovedLineFollowsItsLaterReplacementIntoAnotherArea) {
   write_plan("run");
   start_with_copy();
-  const std::string rows = directory.read_file("grid/lines.csv");
-  const std::size_t start = rows.find("L4,");
-  const std::string row = rows.substr(start, rows.find('\n', start) + 1 - start);
-  edit_grid(row, "");
-  revise_plan("run");
+  const std::string row = remove_tie_line();
   run_order("copy", {"block", "--zone", "L4"}, 0);
-  append_rows("lines.csv", boost::replace_all_copy(row, "L4,Dunmere,ALD_N2", "L40,Dunmere,Farrow"));
-  revise_plan("run");
+  add_line_at_former_tie_line(row);
   deploy_with_rollout();
   expect_blocks(testing::Contains("1 L40"));
   run_order("run", {"unblock", "--zone", "L40"}, 0);
   expect_zone_inhibition("L40", "");
+}
+
+TEST_F(StationOrderTest, AddedLineTakesTheBlockOfARemovedLineButNotTheModeOfItsArea) {
+  write_plan("run");
+  start_with_copy();
+  const std::string row = remove_tie_line();
+  run_order("copy", {"block", "--zone", "L4"}, 0);
+  restart_nodes();
+  run_order("run", {"shadow", "on", "--area", "0"}, 0);
+  add_line_at_former_tie_line(row);
+  deploy_with_rollout();
+  expect_zone_inhibition("L40", "operator_block");
+  run_order("run", {"unblock", "--zone", "L40"}, 0);
+  expect_zone_inhibition("L40", "");
+}
+
+TEST_F(StationOrderTest, AddedLineTakesTheBlockOfAnAreaThatStillRunsItsPredecessor) {
+  write_plan("run");
+  start_with_copy();
+  const std::string row = remove_tie_line();
+  run_order("copy", {"block", "--area", "0"}, 0);
+  add_line_at_former_tie_line(row);
+  deploy_with_rollout();
+  expect_zone_inhibition("L40", "operator_block");
+}
+
+TEST_F(StationOrderTest, OutdatedZoneThatACommittedRolloutReleasedIsArmedOnItsReturn) {
+  write_plan("run");
+  restart_nodes();
+  const std::string row = remove_tie_line();
+  add_line_at_former_tie_line(row);
+  deploy_with_rollout();
+  append_rows("lines.csv", row);
+  revise_plan("run");
+  deploy_with_rollout();
+  expect_zone_inhibition("L4", "");
+}
+
+TEST_F(StationOrderTest, AbortAdoptsTheOutdatedZonesThatNoMasterRunsAnyLonger) {
+  write_plan("run");
+  start_with_copy();
+  add_fourth_breaker();
+  revise_plan("run");
+  exchange_tie_lines("run");
+  run_order("run", {"rollout", "begin"}, 0);
+  expect_zone_inhibition("breaker of CB2", "rollout_awaits_files");
+  std::filesystem::copy(get_path("run/running/nodes"), get_path("run/nodes"),
+                        std::filesystem::copy_options::recursive | std::filesystem::copy_options::overwrite_existing);
+  restart_nodes();
+  run_order("run", {"rollout", "abort"}, 0);
+  // These files have the outdated ids, as those of a revision that withdraws the fourth breaker would.
+  install_configs_from_copy();
+  restart_nodes();
+  expect_zone_inhibition("breaker of CB2", "");
+}
+
+TEST_F(StationOrderTest, UnblockOfAnAddedLineKeepsTheBlockOfTheRemovedOne) {
+  const std::string row = "L10,Elstow,Höllental,,110,27.5,3.3,10.7,1,yes\n";
+  append_rows("lines.csv", row);
+  write_plan("run");
+  start_with_copy();
+  edit_grid("L10,Elstow", "L11,Brenmoor");
+  revise_plan("run");
+  run_order("copy", {"block", "--zone", "L10"}, 0);
+  restart_nodes();
+  EXPECT_THAT(run_order("run", {"unblock", "--zone", "L11"}, 0), HasSubstr("The removed zone"));
+  append_rows("lines.csv", row);
+  revise_plan("run");
+  restart_nodes();
+  expect_zone_inhibition("L10", "operator_block");
+  expect_zone_inhibition("L11", "");
+  run_order("run", {"unblock", "--zone", "L10"}, 0);
+  expect_blocks(IsEmpty());
+}
+
+TEST_F(StationOrderTest, UnblockOfAnAddedBreakerKeepsTheBlockOfTheRemovedOne) {
+  append_rows("buses.csv", "ALD_C,Aldwick,220,10\n");
+  append_rows("breakers.csv", "CB4,ALD_C,ALD_A,breaker\n");
+  write_plan("run");
+  start_with_copy();
+  edit_grid("CB4,ALD_C,ALD_A", "CB5,ALD_C,ALD_B");
+  revise_plan("run");
+  run_order("copy", {"block", "--breaker", "CB4"}, 0);
+  restart_nodes();
+  run_order("run", {"unblock", "--breaker", "CB5"}, 0);
+  append_rows("breakers.csv", "CB4,ALD_C,ALD_A,breaker\n");
+  revise_plan("run");
+  restart_nodes();
+  EXPECT_THAT(query_run({"status"}).at("areas").at(0).at("active_orders").size(),
+              has_known_bug("the unblock of an added listed breaker lifts a removed one's block", 1U, 0U));
 }
 
 TEST_F(StationOrderTest, BlockOfABreakerWithANewIdOutlastsAnAbort) {

@@ -162,6 +162,20 @@ TEST_F(Lineage, RemovedLinePassesItsBlocksToThoseThatLaterRevisionsAddAtItsEnds)
               UnorderedElementsAre("EAS-FEN at FEN230"));
 }
 
+TEST_F(Lineage, NextGenerationOfARemovedLineBindsOnlyItsLaterSuccessors) {
+  OperatorOrder line = make_block(OrderScope::zone, "EAS-FEN");
+  OperatorOrder breaker = make_block(OrderScope::breaker, "EAS-FEN at FEN230");
+  line.zone_generation = breaker.zone_generation = 1;
+  const std::string removed_row = find_line_row("EAS-FEN");
+  replace_text("lines.csv", removed_row + "\n", "");
+  append_line("First,LIN230,FEN230", removed_row);
+  plan_grid();
+  append_line("Second,BEL230,FEN230", removed_row);
+  plan_grid();
+  EXPECT_THAT(list_bound_names(line), UnorderedElementsAre("Second"));
+  EXPECT_THAT(list_bound_names(breaker), UnorderedElementsAre("Second at FEN230"));
+}
+
 TEST_F(Lineage, EverySectionKeepsTheBlockAfterTwoSubstationsAreCutIn) {
   const OperatorOrder line = make_block(OrderScope::zone, "EAS-FEN");
   const OperatorOrder breaker = make_block(OrderScope::breaker, "EAS-FEN at FEN230");

@@ -90,6 +90,9 @@ foreach(rule OWNERSHIP_ID MERGE_BEFORE_COUNT MOVED_ANSWER COMPLETENESS RELEASE_A
 endforeach()
 add_negative_control(rollout SKIP_DISK_QUORUM has_blocked_trip)
 add_negative_control(rollout REACH_MOVED_BLOCK is_reached)
+add_test(NAME spec.rollout_outdated COMMAND ${spec_directory}/check.sh ${spec_directory}/rollout.pml -DOUTDATED_FILES)
+add_negative_control(rollout SKIP_OUTDATED_RELEASE has_blocked_trip)
+add_negative_control(rollout SKIP_SAVED_RELEASE is_left_unarmed)
 
 add_test(NAME spec.rollout_copy COMMAND ${spec_directory}/check.sh ${spec_directory}/rollout_copy.pml)
 foreach(rule VERIFICATION REVERSAL_SOURCE ORIGIN_CHECK RELEASE_CHECK COPY_MERGE)

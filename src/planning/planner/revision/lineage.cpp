@@ -161,6 +161,21 @@ class SuccessorSearch : public PlantSuccessors {
   const PlantIndex& revised_;
 };
 
+/// Returns the ids of the zones, or else of the breakers, in IdRegistry::unmatched_plant that `pairs` give a successor.
+/// Each gets a new generation, in which an order binds only its return and its later successors.
+template <class Id>
+std::set<Id> list_continued_unmatched_ids(const SuccessorPairs<Id>& pairs, const IdRegistry& registry) {
+  std::set<Id> ids;
+  for (const UnmatchedPlant& plant : registry.unmatched_plant.value_or(std::vector<UnmatchedPlant>())) {
+    if (const auto pair = pairs.lower_bound({Id{plant.id}, Id{}});
+        plant.zone_kind.has_value() == std::is_same_v<Id, ZoneId> && pair != pairs.end() &&
+        pair->first == Id{plant.id}) {
+      ids.insert(pair->first);
+    }
+  }
+  return ids;
+}
+
 void record_breaker_predecessors(const SuccessorPairs<TerminalId>& pairs, const PlantIndex& revised,
                                  IdRegistry& registry) {
   const auto old_entries = registry.breaker_predecessors.value_or(std::vector<BreakerPredecessor>());
@@ -182,8 +197,9 @@ void record_breaker_predecessors(const SuccessorPairs<TerminalId>& pairs, const 
     }
   }
   // A new generation separates the later orders on a returned id from those that bind its successors.
+  const std::set<TerminalId> unmatched_breakers = list_continued_unmatched_ids(pairs, registry);
   for (const auto& [ids, generation] : std::map(generations)) {
-    if (revised.breakers.contains(ids.second)) {
+    if (revised.breakers.contains(ids.second) || unmatched_breakers.contains(ids.second)) {
       add_entry(ids.second, ids.second, generation);
     }
   }
@@ -213,7 +229,7 @@ void record_zone_predecessors(const SuccessorPairs<ZoneId>& pairs, const PlantIn
     return lineages.try_emplace(zone, ZoneLineage{zone}).first->second;
   };
   // A new generation separates the later orders on a zone from those that bind other zones or were for less plant.
-  std::set<ZoneId> renewed_zones;
+  std::set<ZoneId> renewed_zones = list_continued_unmatched_ids(pairs, registry);
   for (const auto& [old_id, id] : pairs) {
     add_zone_predecessor({old_id, old_lineages[old_id].generation}, get_lineage(id));
     for (const ZonePredecessor& predecessor : old_lineages[old_id].predecessors) {

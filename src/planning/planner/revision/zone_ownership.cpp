@@ -62,6 +62,7 @@ class OwnershipAssignment {
         add_move(zone);
       }
     }
+    add_returning_zone_moves();
     add_successor_moves();
     add_dependent_moves();
     const std::uint32_t revision = moves_.empty() ? 1 : moves_.back().revision + 1;
@@ -87,6 +88,22 @@ class OwnershipAssignment {
     }
   }
 
+  /// The rollout of a successor releases a removed zone if a master still runs it, so its return needs an `adopt`.
+  void add_returning_zone_moves() {
+    std::set<ZoneId> moved_zones;
+    for (const ZoneMove& move : moves_) {
+      moved_zones.insert(move.zones.begin(), move.zones.end());
+    }
+    for (const ZoneLineage& lineage : plan_.registry.zone_lineages.value_or(std::vector<ZoneLineage>())) {
+      for (const ZonePredecessor& predecessor : lineage.predecessors) {
+        if (moved_zones.contains(lineage.zone) && planned_.contains(predecessor.zone) &&
+            !running_.contains(predecessor.zone)) {
+          add_move(planned_.at(predecessor.zone));
+        }
+      }
+    }
+  }
+
   /// Returns the last owner of each zone of IdRegistry::unmatched_plant that the running files lack, if it still runs.
   std::map<ZoneId, AreaId> list_unmatched_owners() const {
     std::set<AreaId> running_areas;
@@ -102,8 +119,8 @@ class OwnershipAssignment {
     return owners;
   }
 
-  /// Returns another area that has the orders on one of `owners` which the added `zone` is the first to continue.
-  std::optional<AreaId> find_foreign_owner(const ZoneConfig& zone, const std::map<ZoneId, AreaId>& owners) const {
+  /// Returns whether another area has the orders on one of `owners` which the added `zone` is the first to continue.
+  bool has_foreign_owner(const ZoneConfig& zone, const std::map<ZoneId, AreaId>& owners) const {
     for (const ZonePredecessor& predecessor : zone.get_predecessors()) {
       const auto has_inherited = [&](const ZonePredecessor& other) {
         return running_.contains(other.zone) && continues_zone(running_.at(other.zone), predecessor.zone, 0);
@@ -111,21 +128,17 @@ class OwnershipAssignment {
       if (const auto owner = owners.find(predecessor.zone);
           owner != owners.end() && owner->second != zone.area && !running_.contains(zone.id) &&
           std::ranges::none_of(zone.get_predecessors(), has_inherited)) {
-        return owner->second;
+        return true;
       }
     }
-    return std::nullopt;
+    return false;
   }
 
   /// Only a rollout takes orders to another area. It releases the predecessors there, so that they take no later one.
   void add_successor_moves() {
     const std::map<ZoneId, AreaId> unmatched_owners = list_unmatched_owners();
     for (const auto& [id, zone] : planned_) {
-      if (!list_predecessor_areas(zone, running_, planned_).empty()) {
-        add_move(zone);
-      }
-      if (const std::optional<AreaId> owner = find_foreign_owner(zone, unmatched_owners)) {
-        last_owners_[id] = *owner;
+      if (!list_predecessor_areas(zone, running_, planned_).empty() || has_foreign_owner(zone, unmatched_owners)) {
         add_move(zone);
       }
       for (const ZoneConfig* predecessor : list_foreign_predecessors(zone, running_)) {
