@@ -97,6 +97,12 @@ class StationOrderTest : public TwoAreaTest {
     restart_nodes();
     run_order("run", {"rollout", "commit"}, 0);
   }
+
+  /// Of the first area.
+  std::ptrdiff_t count_blocked_zones() {
+    const nlohmann::json zones = query_run({"status"}).at("areas").at(0).at("unprotected_zones");
+    return std::ranges::count_if(zones, [](const auto& zone) { return zone["inhibition"] == "operator_block"; });
+  }
 };
 
 TEST_F(StationOrderTest, MiddleBreakerKeepsItsBlockInARolloutAndTakesOrdersBetweenTwoAreas) {
@@ -140,6 +146,7 @@ TEST_F(StationOrderTest, SingleStoredOrderOnABreakersFailureCoversBothDirections
   run_order("copy", {"block", "--zone", "breaker of CB2"}, 0);
   expect_zone_inhibition("breaker of CB2", "operator_block");
   expect_zone_inhibition("breaker of CB2 (reverse)", "operator_block");
+  EXPECT_EQ(count_blocked_zones(), 2);
   run_order("run", {"unblock", "--zone", "breaker of CB2 (reverse)"}, 0);
   expect_blocks(IsEmpty());
   run_order("copy", {"shadow", "on", "--zone", "breaker of CB2"}, 0);
@@ -157,9 +164,7 @@ TEST_F(StationOrderTest, SingleStoredOrderOnABreakersFailureCoversItsDirectionIn
   hide_opposite_zone_in_copy();
   run_order("copy", {"block", "--zone", "breaker of CB2"}, 0);
   expect_zone_inhibition("breaker of CB2", "operator_block");
-  const nlohmann::json zones = query_run({"status"}).at("areas").at(0).at("unprotected_zones");
-  const auto is_blocked = [](const nlohmann::json& zone) { return zone["inhibition"] == "operator_block"; };
-  EXPECT_THAT(std::ranges::count_if(zones, is_blocked),
+  EXPECT_THAT(count_blocked_zones(),
               has_known_bug("a block of a breaker's failure from 0.7.0 binds one of its two areas", 1, 0));
 }
 

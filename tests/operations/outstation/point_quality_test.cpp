@@ -11,6 +11,12 @@ class PointQuality : public OutstationServer {
   static constexpr int kInvalidOff = 0x80;
   static constexpr int kInvalidOn = 0x81;
 
+  void expect_only_invalid_on(std::uint32_t point) {
+    const auto events = read_events();
+    EXPECT_THAT(events, testing::Contains(testing::Pair(point, kInvalidOn)));
+    EXPECT_THAT(events, testing::Not(testing::Contains(testing::Pair(point, testing::Le(1)))));
+  }
+
   /// Returns the values of the events with good quality that `point` has had since the last call.
   std::vector<bool> read_valid_values(PointAddress point) {
     std::vector<bool> values;
@@ -31,7 +37,7 @@ TEST_F(PointQuality, LockoutDoesNotEndWhenItsSubstationIsCutOff) {
   ASSERT_THAT(read_valid_values(point), testing::ElementsAre(true));
   status.substations[0].is_reachable = false;
   publish_status();
-  EXPECT_THAT(read_events(), testing::Contains(testing::Pair(point, kInvalidOn)));
+  expect_only_invalid_on(point);
   status.substations[0] = {.substation = status.substations[0].substation, .is_reachable = true};
   publish_status();
   EXPECT_THAT(read_valid_values(point), testing::ElementsAre(false));
@@ -59,7 +65,7 @@ TEST_F(PointQuality, SubstationsAlarmDoesNotEndWhenItIsCutOff) {
   ASSERT_THAT(read_valid_values(point), testing::ElementsAre(true));
   status.substations[0].is_reachable = false;
   publish_status();
-  EXPECT_THAT(read_events(), testing::Contains(testing::Pair(point, kInvalidOn)));
+  expect_only_invalid_on(point);
 }
 
 TEST_F(PointQuality, BlockDoesNotEndShadowMode) {
