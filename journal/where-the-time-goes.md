@@ -366,3 +366,18 @@ The questions were written here only after it, because the commit that held them
 ## Mixed stations through real failures, on 32 machines
 
 Questions: does one area with mixed stations and a trip delay keep every promise through real power losses and partitions? And do [late records](late-records.md) remove the refusals of healthy zones on hosts that really stall? One machine has neither a power loss of one host nor independent stalls.
+
+The build was a6de6095, on a quieter set of machines. The run of 60 s had a trip delay of 100 ms, line and bus faults, and stuck breakers. One master, five substations, both masters at once and a witness lost their power in turn, and there were two partitions of 3 s.
+**It had no violation and no unsaved decision.** Of 736 faults that were left to wabp, 17.8% were missed, beside 4.9% of the probe's pairs; 78 of those 131 had the stage `master`. The failures left 6,872 refusals of healthy zones, against 8,662 in a similar run of 0.7.0.
+
+Three storms of 1,360 faults then alternated with 0.7.0. None had a violation.
+
+| | 0.7.0 | a6de6095, with polling masters |
+|---|---|---|
+| Missed, % | 5.4 / 1.6 / 2.6 | 6.0 / 1.1 / 3.2 |
+| The probe's pairs late, % | 3.1 / 0.9 / 1.4 | 6.2 / 0.7 / 1.6 |
+| All misses as a multiple of the probe's | 1.8 | 1.2 |
+| For authority or at the master | 13 | 2 |
+| Refusals of healthy zones | 116 / 160 / 297 | 0 / 0 / 0 |
+
+The totals do not differ, and the lower multiple rests on the first run, whose probe was twice as late. The cluster took 13 core-hours.
