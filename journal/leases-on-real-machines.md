@@ -57,7 +57,7 @@ With it, 40 of 40 faults that a host kill interrupted were late, so the target o
 
 ## All runs
 
-From seed 1311 to 1322, one master's host had 53 to 62% of its time stolen. In 1311 a kill fired after its restart was due, so the faster master stayed down, and the run is invalid. Every violation is a [gap in the history](bugs/needless-gap-beside-a-restarting-standby.md) of 4 to 505 ms that a node could have covered, with 0.7.0 too.
+From seed 1311 to 1322, one master's host had 53 to 62% of its time stolen. In 1311 a kill fired after its restart was due, so the faster master stayed down, and the run is invalid. Every violation is a [gap in the history](bugs/needless-gaps-on-stalling-hosts.md) of 4 to 505 ms that a node could have covered, with 0.7.0 too.
 Seeds 1111 to 1121 ran on an earlier, quieter set.
 
 | Run | Exit, violations | Ordinary missed | Probe late | Stages of the ordinary misses | Stale epoch | Interrupted missed (authority) | Handovers | Healthy refusals | Datagrams a ms |
