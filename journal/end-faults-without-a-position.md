@@ -34,11 +34,19 @@ The tracker's state shares the four bits of `EndState::failure_sides`, which onl
 - In the first ticks the near voltage has changed by under the 0.02 pu that an undisturbed end may hide, so the rule waits 8 ticks. That delayed every fault of an unloaded radial line by 6 ms.
   A far end whose voltage has changed 1.5 times as much now ends the wait at once.
 
+## The same fault in front of a bus
+
+With the CT on the line's side, the fault's current counts in the bus zone, and the whole healthy bus tripped. A bus that carried load while this breaker was idle has another source, and that source would feed a fault of the bus too.
+The [differentials without that CT](bugs/bus-trip-omitted-a-needed-breaker.md) must therefore operate, exactly as if it read open. The load must be 0.4 pu, so that its source gives a bolted fault the documented pickup.
+On a double busbar only the bays of the VT's busbar count, because an empty busbar can be closed onto its fault.
+
 ## What remains
 
 | Case | Why |
 |---|---|
 | The far end has no position input, and under 0.05 pu of charging current | Equal to a closure onto a fault with that end open |
 | The far voltage changes by 88% of the near one or more, as beside a short parallel line; or the near one by under 0.03 pu | Within the VTs' errors of a fault at the line's terminal, with no far infeed |
+| A bus with under 0.4 pu of load | Equal to its own fault with that bay as the only source |
+| A bus whose breaker opened under a cycle before, with a late position | Its phasor has not yet become idle |
 
-Both need a near breaker that does not read open. The line that trips then carries no load, and its trip starts the breaker-failure stage that clears the fault.
+Each needs a breaker that does not read open. The trip starts the breaker-failure stage that clears the fault.

@@ -15,6 +15,8 @@ constexpr double kSumErrorRatio = 0.025;
 constexpr double kMinSampleToMeanRatio = 0.3;
 /// Longer than any breaker's failure takes to clear. A current that outlasts it may be an induced one.
 constexpr int kOpeningTimeoutTicks = 500;
+/// A source that supplies this load feeds a bolted fault with at least the documented pickup.
+constexpr double kMinSourceCurrentPu = 0.4;
 
 /// Unlike the change of the phasors, does not grow at an off-nominal frequency.
 double compute_magnitude_change(const ThreePhase& voltage, const ThreePhase& reference) {
@@ -27,8 +29,10 @@ double compute_magnitude_change(const ThreePhase& voltage, const ThreePhase& ref
 
 }  // namespace
 
-void BusCurrentCheck::add_reading(std::size_t position, const CoreMeasurement& reading, bool is_breaker_closed) {
-  const bool has_current = get_max_magnitude(reading.current) > kSumNoisePu;
+void BusCurrentCheck::add_reading(std::size_t position, const CoreMeasurement& reading, bool is_breaker_closed,
+                                  bool is_foreign) {
+  const double current_pu = get_max_magnitude(reading.current);
+  const bool has_current = current_pu > kSumNoisePu;
   impulse_error_pu_ += reading.impulse_error_pu;
   int& remaining_ticks = remaining_opening_ticks_[position];
   if (is_breaker_closed) {
@@ -41,6 +45,15 @@ void BusCurrentCheck::add_reading(std::size_t position, const CoreMeasurement& r
       std::ranges::any_of(reading.increment, [](double increment_pu) { return std::abs(increment_pu) > kSumNoisePu; });
   const bool is_isolated = isolated_breakers_[position] =
       (has_current || has_increment) && remaining_ticks == 0 && !conducting_breakers_[position];
+  if (!has_current && !has_increment) {
+    idle_breakers_.set(position);
+    resumed_breakers_.reset(position);
+  } else if (idle_breakers_[position]) {
+    idle_breakers_.reset(position);
+    resumed_breakers_[position] = load_pu_ > kMinSourceCurrentPu;
+    balanced_tick_count_ = 0;
+  }
+  largest_current_pu_ = std::max(largest_current_pu_, is_breaker_closed && !is_foreign ? current_pu : 0);
   for (std::size_t phase = 0; phase < sums_.size(); ++phase) {
     Sums& sums = sums_[phase];
     sums.mismatch += reading.current[phase];
@@ -90,6 +103,12 @@ PhaseSet BusCurrentCheck::finish_tick(const BusMeasurement& bus) {
     needs_open_breakers |= connected_mismatch_pu > 2 * tolerance_pu;
   }
   conducting_breakers_ |= is_balanced && needs_open_breakers ? isolated_breakers_ : TerminalSet{};
+  const double largest_current_pu = std::exchange(largest_current_pu_, 0);
+  load_pu_ = is_balanced ? largest_current_pu : load_pu_;
+  balanced_tick_count_ = is_balanced ? std::min<int>(balanced_tick_count_ + 1, kFilterSettlingTime.count()) : 0;
+  if (balanced_tick_count_ == kFilterSettlingTime.count()) {
+    resumed_breakers_.reset();
+  }
   const double healthy_bound_pu = update_healthy_bound(bus, !is_balanced || has_increment);
   for (std::size_t phase = 0; phase < sums_.size(); ++phase) {
     phases[phase] = phases[phase] && get_magnitude(sums_[phase].mismatch) >= healthy_bound_pu;

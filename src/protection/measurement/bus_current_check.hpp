@@ -11,11 +11,14 @@ namespace wabp {
 class BusCurrentCheck {
  public:
   /// Takes one terminal's reading of the next tick. `position` counts the terminals of the bus section.
-  void add_reading(std::size_t position, const CoreMeasurement& reading, bool is_breaker_closed);
+  /// `is_foreign`: in a double busbar, the terminal is on another busbar than the VT.
+  void add_reading(std::size_t position, const CoreMeasurement& reading, bool is_breaker_closed,
+                   bool is_foreign = false);
   /// Completes the tick, after add_reading() for each terminal, and returns those phases.
   PhaseSet finish_tick(const BusMeasurement& bus);
-  /// Returns the open breakers whose CTs have a current in the latest reading that may not reach the bus.
-  TerminalSet get_isolated_breakers() const { return isolated_breakers_; }
+  /// Returns the breakers whose CTs have a current in the latest reading that may not reach the bus: they read open, or
+  /// were idle beside another source, which a fault of the bus would draw on too.
+  TerminalSet get_unproven_breakers() const { return isolated_breakers_ | resumed_breakers_; }
   /// Returns whether switched plant that the plan lacks explains the present mismatch.
   bool may_be_switched_plant() const { return switching_bound_.get_bound() > 0; }
 
@@ -47,6 +50,14 @@ class BusCurrentCheck {
   std::array<int, TerminalSet{}.size()> remaining_opening_ticks_{};
   /// The open breakers whose current has not ended since it balanced the bus section.
   TerminalSet conducting_breakers_;
+  /// Those without current in the previous reading.
+  TerminalSet idle_breakers_;
+  /// Those whose current began beside another source, and has not yet balanced the bus section for a cycle.
+  TerminalSet resumed_breakers_;
+  int balanced_tick_count_ = 0;
+  /// The largest current of a closed breaker on the VT's busbar: in this tick, and in the last one without a mismatch.
+  double largest_current_pu_ = 0;
+  double load_pu_ = 0;
 };
 
 }  // namespace wabp

@@ -131,6 +131,18 @@ TEST_F(PositionFault, EndFaultOfAMiddleBreakerThatDoesNotReadOpenSparesTheLine) 
   }
 }
 
+TEST_F(PositionFault, EndFaultOfABreakerThatDoesNotReadOpenSparesALoadedBus) {
+  for (const char* keys : {"", "grid.waveforms = true"}) {
+    for (const char* kind : {"wrong_position", "missing_position"}) {
+      SCOPED_TRACE(fmt::format("{}, {}", kind, keys));
+      scenario_keys = keys;
+      simulate_events({format_switching(100, "CB01", "open"), format_failure(kind, "CB01")},
+                      "element_name = 'ASH_N0', end_fault_breaker_name = 'CB01'");
+      expect_refusal();
+    }
+  }
+}
+
 TEST_F(PositionFault, EndFaultOfALineOutOfServiceIsClearedByTheBreakerFailureStage) {
   simulate_events(
       {format_switching(100, "BEL-CAR at BEL400", "open"), format_switching(100, "BEL-CAR at CAR400", "open")},

@@ -143,7 +143,7 @@ bool TwoCoreSupervisor::add_currents(const BusMeasurement& bus,
     const bool is_skewed_onset = skew_.skewed_onset == voltage_.get_tick();
     for (std::size_t position = 0; position < cts_.size(); ++position) {
       current_check_.add_reading(position, cts_[position].get_preferred_core().get_reading(),
-                                 measurements[position]->is_breaker_closed);
+                                 measurements[position]->is_breaker_closed, foreign_terminals_[position]);
     }
     update_connected_differentials(is_skewed_onset);
     first.add_sample(cts_, voltage_, is_skewed_onset);
@@ -169,10 +169,10 @@ bool TwoCoreSupervisor::add_currents(const BusMeasurement& bus,
   return true;
 }
 
-/// Must precede the update of `differentials_`, whose state is equal until an open breaker's CT has a current.
+/// Must precede the update of `differentials_`, whose state is equal while no breaker is unproven.
 void TwoCoreSupervisor::update_connected_differentials(bool is_skewed_onset) {
-  const TerminalSet isolated = current_check_.get_isolated_breakers();
-  if (isolated.none()) {
+  const TerminalSet unproven = current_check_.get_unproven_breakers();
+  if (unproven.none()) {
     connected_differentials_.reset();
     return;
   }
@@ -181,7 +181,7 @@ void TwoCoreSupervisor::update_connected_differentials(bool is_skewed_onset) {
   }
   std::size_t connected_count = 0;
   for (std::size_t position = 0; position < cts_.size(); ++position) {
-    if (!isolated[position]) {
+    if (!unproven[position]) {
       connected_cts_[connected_count++] = cts_[position];
     }
   }

@@ -81,7 +81,7 @@ class TwoCoreSupervisor {
   std::vector<CtMonitor> cts_;
   std::vector<Terminal> terminals_;
   std::array<BusDifferential, kCoreCount> differentials_;
-  /// The same without the CTs of BusCurrentCheck::get_isolated_breakers(), while there are any. The current of an end
+  /// The same without the CTs of BusCurrentCheck::get_unproven_breakers(), while there are any. The current of an end
   /// fault unbalances the onset in `differentials_`, although it may pass through the other CTs and saturate them.
   std::optional<std::array<BusDifferential, kCoreCount>> connected_differentials_;
   /// Their input. Only the first elements are in use.
