@@ -208,4 +208,4 @@ Start with [the main job and its target](main-job-and-target.md), [handover](han
 - [load-check-of-0.7.0](load-check-of-0.7.0.md): 182 random runs with rollouts and backup duty found wrong rows, a false alarm and an early reclose trip, and no healthy trip. 7 of 2,585 faults in zones that read protected were late.
 - [release-0.7.0](release-0.7.0.md): Against 0.6.0 and the first version, a storm has a quarter of the traffic, and no shorter latency. Data of 0.4.0 to 0.6.0 opens, and an upgrade interrupts protection for about 1 s.
 - [review-of-changed-tests-after-0.7.0](review-of-changed-tests-after-0.7.0.md): Seven changes checked less than before, and six were repaired.
-- [review-of-changed-tests-with-the-lease-trial](review-of-changed-tests-with-the-lease-trial.md): Five changes checked less than before.
+- [review-of-changed-tests-with-the-lease-trial](review-of-changed-tests-with-the-lease-trial.md): Five changes checked less than before. Four were repaired, and one is the cost of a fix.

@@ -8,9 +8,9 @@ No existing scenario file and no seed changed. Every new test asserts a result. 
 
 | Change | Verdict | Smallest repair |
 |---|---|---|
-| `PointQuality.LockoutDoesNotEndWhenItsSubstationIsCutOff` and `SubstationsAlarmDoesNotEndWhenItIsCutOff` became ordinary tests that require an invalid event | The right result was no event of good quality. A valid "off" beside the invalid event, which is the bug, now passes | Also require that the point has no event of good quality |
-| `PositionFault.EndFaultOfAShortLineWithoutAnyPositionSparesTheFarEnd` is the remaining expected failure of end faults | It accepts any violations that include its own. Its predecessor accepted exactly the line's two breakers | Limit `tripped_breakers` to those two, and match each violation |
-| `StationOrderTest.SingleStoredOrderOnABreakersFailureCoversBothDirections` became an ordinary test | Stricter for the unblock and for shadow mode. But the right result was exactly two blocked zones, and a block of further zones now passes | Count the blocked zones again |
+| `PointQuality.LockoutDoesNotEndWhenItsSubstationIsCutOff` and `SubstationsAlarmDoesNotEndWhenItIsCutOff` became ordinary tests that require an invalid event | The right result was no event of good quality. A valid "off" beside the invalid event, which is the bug, now passes | Repaired: the point must have no event of good quality |
+| `PositionFault.EndFaultOfAShortLineWithoutAnyPositionSparesTheFarEnd` is the remaining expected failure of end faults | It accepts any violations that include its own. Its predecessor accepted exactly the line's two breakers | Repaired: each of its five violations is matched. One is the failure stage that then opens the bus's breakers |
+| `StationOrderTest.SingleStoredOrderOnABreakersFailureCoversBothDirections` became an ordinary test | Stricter for the unblock and for shadow mode. But the right result was exactly two blocked zones, and a block of further zones now passes | Repaired: the blocked zones are counted again |
 | The expected failure `KnownViolations.WeakFaultOfUnderACycleOnAnOpenEndedLineHasARow` no longer showed its bug, and a test of the decision engine replaced it | The bug stays visible, at every phase of the idle frames. But the first version deleted the campaign's seed, and accepted up to 16 unreported faults of 17 | Repaired: the seed is an ordinary test, and the bound is the measured 4 |
 | `DelaySpike.LeaseThatIsTooLongForAHostLossOutlastsLargerSpikes`, itself new, was split when only a burst came to request the longest lease | After five equal spikes of 5 ms, the lease must outlast a cut of 12 ms instead of 22 ms. The 22 ms now need a sixth spike of 12 ms. Accepted as the cost of a fix: the longest lease made a host's loss late under bounded jitter | None. [The fix](bugs/longest-lease-after-plain-jitter.md) records that cost |
 

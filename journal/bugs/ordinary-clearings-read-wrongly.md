@@ -15,3 +15,4 @@
 **Tests.** `MainClearance.*`, `BusEpisodeTest.OpenPositionsClearNoFaultWhoseCurrentFlows`, `BackupDutyRegression.EndOfAMaskedOrDecayingFaultIsNoClearanceWithinTheDelay`.
 
 `wabp campaign --class backup_duty --substations 5 8 --runs 1 --seed 870054` also reads `cleared_by_main` for a fault that outlasted its delay, as with release 0.7.0. Whether the cause is the same was not traced.
+So did one fault of `noisy_hosts.py` with host kills and a delay of 100 ms, at commit a657e900.

@@ -9,4 +9,4 @@
   so an earlier start could trip before the delay.
 - **Cost:** A fault that spreads in the same phase through a closed coupler takes the first fault's onset, so it reads `refused` if it ends over a delay after that, although its own delay was kept. A second tester found this.
   The omitted bays feed the same current whether their busbar faulted 5 or 50 ms after the first, and the coupler's current is not among the zone's records. A needless refusal was preferred to a wrong clearance.
-- **Test:** `BusEpisodeTest.SecondBusbarsFaultThatOutlastsTheDelayFromItsOwnInceptionIsNoClearance`.
+- **Test:** `BusEpisodeTest.SecondBusbarsFaultThatOutlastsTheDelayFromItsOwnInceptionIsNoClearance`. The cost has the expected failure `BusEpisodeTest.SecondBusbarsFaultBehindAClosedCouplerThatEndsWithinItsDelayIsAClearance`.

@@ -2,6 +2,7 @@
 
 #include "protection/measurement/record_encoding.hpp"
 #include "protection/rule/window_tracker.hpp"
+#include "support/expected_failure.hpp"
 #include "support/sole_master_bounds.hpp"
 
 namespace wabp {
@@ -94,6 +95,16 @@ TEST_F(BusEpisodeTest, SecondBusbarsFaultThatOutlastsTheDelayFromItsOwnInception
   EXPECT_THAT(trips, IsEmpty());
   EXPECT_THAT(reports, ElementsAre(std::pair(1, RefusalReason::cleared_by_main),
                                    std::pair(90, RefusalReason::contradictory_evidence)));
+}
+
+TEST_F(BusEpisodeTest, SecondBusbarsFaultBehindAClosedCouplerThatEndsWithinItsDelayIsAClearance) {
+  // The second bay feeds the first fault through the coupler, and its own busbar's fault from 55 ms on.
+  run_faults(100ms, {{{0, 60, 55}, {0, 125, 120}}});
+  EXPECT_THAT(trips, IsEmpty());
+  ASSERT_EQ(reports.size(), 2);
+  EXPECT_EQ(reports[0], std::pair(1, RefusalReason::cleared_by_main));
+  EXPECT_THAT(reports[1].second, has_known_bug("a second busbar's fault takes the first one's onset",
+                                               RefusalReason::cleared_by_main, RefusalReason::contradictory_evidence));
 }
 
 TEST_F(BusEpisodeTest, FirstFaultThatEndsWithoutAnOpeningIsRefused) {

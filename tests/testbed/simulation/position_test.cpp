@@ -172,9 +172,15 @@ TEST_F(PositionFault, EndFaultOfAShortLineWithoutAnyPositionSparesTheFarEnd) {
       {format_switching(100, "BEL-LIN at BEL230", "open"), format_failure("missing_position", "BEL-LIN at BEL230"),
        format_failure("missing_position", "BEL-LIN at LIN230")},
       "element_name = 'BEL230', end_fault_breaker_name = 'BEL-LIN at BEL230'");
+  // The line trips instead of the bus, whose breakers then open in the failure stage of the open breaker.
+  using testing::HasSubstr;
   EXPECT_THAT(violations,
               has_known_bug("an end fault trips a line that has no position and no charging current", IsEmpty(),
-                            Contains(testing::HasSubstr("with breaker BEL-LIN at LIN230, which is not needed"))));
+                            UnorderedElementsAre(HasSubstr("with breaker BEL-LIN at LIN230, which is not needed"),
+                                                 HasSubstr("without breaker BEL-EAS at BEL230"),
+                                                 HasSubstr("without breaker BEL-AT1 at BEL230"),
+                                                 HasSubstr("without breaker feeder at BEL230"),
+                                                 HasSubstr("executed breaker of BEL-LIN at BEL230 (stage 2"))));
 }
 
 TEST_F(PositionFault, LineWhoseOpenFarEndDoesNotReadOpenTrips) {
