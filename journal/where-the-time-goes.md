@@ -381,3 +381,16 @@ Three storms of 1,360 faults then alternated with 0.7.0. None had a violation.
 | Refusals of healthy zones | 116 / 160 / 297 | 0 / 0 / 0 |
 
 The totals do not differ, and the lower multiple rests on the first run, whose probe was twice as late. The cluster took 13 core-hours.
+
+## One quiet machine: what the fixes since 0.7.0 cost
+
+`many_machines_storm.toml` on one idle VM with 32 cores, seeds 7700 to 7703, alternating 0.7.0 and ef966ee4. Both had 1,600 of 1,600 faults on time, without a handover or a refusal of a healthy zone.
+
+| | 0.7.0 | ef966ee4 |
+|---|---|---|
+| Latency above the path, p50, ms | 0.264 / 0.257 / 0.245 / 0.243 | 0.269 / 0.276 / 0.258 / 0.256 |
+| Last required frame to command sent, p50, us | 49 / 45 / 45 / 44 | 50 / 50 / 49 / 52 |
+| CPU time of the whole run, with the testbed, s | 285 / 277 / 274 / 273 | 296 / 287 / 285 / 290 |
+| Datagrams, thousands | 1,534 / 1,545 / 1,550 / 1,575 | 1,549 / 1,556 / 1,561 / 1,578 |
+
+So the fixes cost about 13 us a trip, 5% of CPU time and 0.7% of datagrams. Which of them takes the CPU time was not measured.
