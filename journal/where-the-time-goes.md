@@ -394,3 +394,15 @@ The totals do not differ, and the lower multiple rests on the first run, whose p
 | Datagrams, thousands | 1,534 / 1,545 / 1,550 / 1,575 | 1,549 / 1,556 / 1,561 / 1,578 |
 
 So the fixes cost about 13 us a trip, 5% of CPU time and 0.7% of datagrams. Which of them takes the CPU time was not measured.
+
+## The whole grid with a lighter coordinator
+
+Questions, written before the machines were borrowed: with the changes since 0.7.0, are the whole grid's misses within 1.5 times the probe's? Does it keep every promise with mixed stations and a trip delay, through real power losses and partitions?
+One machine cannot run 1,400 substations in real time, and 199 machines saturated the witnesses' hosts, so the layout is that of the earlier 500, with two hosts for the records.
+
+Three changes lighten the coordinator:
+
+- **The sequencer streams its log.** It used to repeat all unacknowledged inputs in one datagram, so a replica could receive only about 55 inputs a round trip, and a slow one made every batch full. Now an input is in four consecutive batches, and a replica keeps inputs that follow a gap and requests the missing ones.
+  A first version rewound the stream at each gap instead. With 20% loss and a round trip of 44 ms, that left outages of 0.5 s.
+- After its first measurement, a host probes the coordinator's clock a quarter as often: 1,000 datagrams a second in all, instead of 4,000.
+- Other hosts collect the records and serve the time.

@@ -11,6 +11,8 @@ constexpr Duration kSendInterval = 10ms;
 constexpr Duration kDriftUpdateInterval = 5ms;
 /// Between two statuses of a replica that reaches no checkpoint. Each subscribes it to the log.
 constexpr Duration kMaxStatusInterval = 2 * kDigestInterval;
+/// Between two statuses of a replica that is missing inputs. Each requests a batch of those.
+constexpr Duration kRetransmissionRequestInterval = 10ms;
 
 }  // namespace
 
@@ -43,10 +45,11 @@ void GridReplica::process_events(Timestamp now) {
   }
   send_updates(now);
   record_progress(previous_horizon);
-  if (std::exchange(is_status_due_, false) || now >= status_sent_at_ + kMaxStatusInterval) {
+  const Duration status_interval = status_.is_missing_inputs ? kRetransmissionRequestInterval : kMaxStatusInterval;
+  if (std::exchange(is_status_due_, false) || now >= status_sent_at_ + status_interval) {
     send_status(now);
   }
-  next_deadline_ = simulator_.get_horizon() < status_.sealed_horizon ? now : status_sent_at_ + kMaxStatusInterval;
+  next_deadline_ = simulator_.get_horizon() < status_.sealed_horizon ? now : status_sent_at_ + status_interval;
 }
 
 void GridReplica::on_datagram(const FeedDatagram& datagram, const SocketAddress& source) {
@@ -67,24 +70,29 @@ void GridReplica::on_datagram(const FeedDatagram& datagram, const SocketAddress&
 }
 
 void GridReplica::on_input_batch(const InputBatch& batch, ByteSpan payload) {
-  // Only a batch for this replica's predecessor starts after a gap.
-  if (batch.first_index > status_.input_count) {
-    return;
-  }
   Decoder decoder(payload);
-  for (std::uint64_t index = batch.first_index; !decoder.is_at_end(); ++index) {
+  std::uint64_t end_index = batch.first_index;
+  for (; !decoder.is_at_end(); ++end_index) {
     const auto input = decoder.read_value<SequencedInput>();
     const auto* trip = std::get_if<BreakerTrip>(&input.action);
     if (!decoder.is_valid() || (trip != nullptr && to_underlying(trip->breaker) >= plan_.terminals.size())) {
       return;
     }
-    if (index == status_.input_count) {
-      ++status_.input_count;
-      inputs_.push_back(input);
-      is_status_due_ |= batch.is_truncated;
+    if (end_index >= status_.input_count) {
+      out_of_order_inputs_.try_emplace(end_index, input);
     }
   }
-  status_.sealed_horizon = std::max(status_.sealed_horizon, batch.horizon);
+  const std::uint64_t previous_count = status_.input_count;
+  while (auto entry = out_of_order_inputs_.extract(status_.input_count)) {
+    inputs_.push_back(entry.mapped());
+    ++status_.input_count;
+  }
+  if (status_.input_count >= end_index) {
+    status_.sealed_horizon = std::max(status_.sealed_horizon, batch.horizon);
+  }
+  known_log_size_ = std::max(known_log_size_, end_index);
+  const bool was_missing_inputs = std::exchange(status_.is_missing_inputs, status_.input_count < known_log_size_);
+  is_status_due_ |= status_.is_missing_inputs && (!was_missing_inputs || status_.input_count > previous_count);
 }
 
 Tick GridReplica::select_step_end() const {

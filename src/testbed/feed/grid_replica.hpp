@@ -58,6 +58,9 @@ class GridReplica final : public Pollable {
   GridSimulator simulator_;
   /// Received and not yet applied.
   std::deque<SequencedInput> inputs_;
+  /// By their index in the log. Each follows an input that is missing.
+  std::map<std::uint64_t, SequencedInput> out_of_order_inputs_;
+  std::uint64_t known_log_size_ = 0;
   ReplicaStatus status_;
   /// Of the ticks since the last checkpoint.
   decltype(ReplicaStatus::lags) lags_{};

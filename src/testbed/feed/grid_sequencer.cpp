@@ -1,5 +1,7 @@
 #include "testbed/feed/grid_sequencer.hpp"
 
+#include <algorithm>
+
 #include "common/wire/codec.hpp"
 
 namespace wabp {
@@ -34,9 +36,16 @@ void GridSequencer::process_events(Timestamp now) {
   }
   sealed_horizon_ = std::max({sealed_horizon_, to_tick(now + lookahead_),
                               std::min(to_tick(now + kIdleLookahead), idle_until_.value_or(Tick{}))});
-  for (const auto& [area, subscriber] : subscribers_) {
-    send_batch(subscriber);
+  stream_inputs();
+}
+
+void GridSequencer::stream_inputs() {
+  *std::shift_left(sealed_log_sizes_.begin(), sealed_log_sizes_.end(), 1) = log_.size();
+  std::uint64_t end_index = log_.size();
+  for (const auto& [area, address] : subscribers_) {
+    end_index = send_batch(address, stream_index_);
   }
+  stream_index_ = end_index < log_.size() ? end_index : std::max(stream_index_, sealed_log_sizes_.front());
 }
 
 void GridSequencer::append_input(const InputAction& action) {
@@ -54,7 +63,10 @@ void GridSequencer::on_report(ByteSpan payload, const SocketAddress& source, Tim
       (status.area && to_underlying(*status.area) >= plan_.areas.size())) {
     return;
   }
-  subscribers_[status.area] = {source, status.input_count};
+  subscribers_[status.area] = source;
+  if (status.is_missing_inputs) {
+    send_batch(source, status.input_count);
+  }
   if (status.input_count == log_.size()) {
     idle_until_ = std::max(idle_until_, status.idle_until);
   }
@@ -76,19 +88,19 @@ void GridSequencer::on_trip(const FeedTrip& trip, const ReceivedDatagram& receiv
   send_feed_datagram(socket_, received.source, {FeedTripAcknowledgement{trip}});
 }
 
-void GridSequencer::send_batch(const Subscriber& subscriber) const {
-  InputBatch batch{.first_index = subscriber.input_count, .horizon = sealed_horizon_};
+std::uint64_t GridSequencer::send_batch(const SocketAddress& destination, std::uint64_t first_index) const {
+  InputBatch batch{.first_index = first_index, .horizon = sealed_horizon_};
   std::array<std::uint8_t, kMaxFeedPayloadSize> buffer;
   Encoder payload(buffer);
-  for (std::size_t index = subscriber.input_count; index < log_.size() && !batch.is_truncated; ++index) {
-    if (payload.get_size() + get_encoded_size(log_[index]) <= buffer.size()) {
-      payload.write(log_[index]);
-    } else {
-      batch.horizon = log_[index].tick;
-      batch.is_truncated = true;
-    }
+  std::uint64_t index = first_index;
+  for (; index < log_.size() && payload.get_size() + get_encoded_size(log_[index]) <= buffer.size(); ++index) {
+    payload.write(log_[index]);
   }
-  send_feed_datagram(socket_, subscriber.address, {batch, payload.get_bytes()});
+  if (index < log_.size()) {
+    batch.horizon = log_[index].tick;
+  }
+  send_feed_datagram(socket_, destination, {batch, payload.get_bytes()});
+  return index;
 }
 
 }  // namespace wabp

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <deque>
 #include <map>
 #include <set>
@@ -29,25 +30,28 @@ class GridSequencer final : public Pollable {
   const ReplicaMonitor& get_monitor() const { return monitor_; }
 
  private:
-  struct Subscriber {
-    SocketAddress address;
-    /// Acknowledged. Each batch repeats all later inputs, so a lost one costs no round trip.
-    std::uint64_t input_count = 0;
-  };
+  /// An input is in this many consecutive batches, so that a lost batch costs no round trip.
+  static constexpr std::size_t kInputCopyCount = 4;
 
   void on_report(ByteSpan payload, const SocketAddress& source, Timestamp now);
   void on_trip(const FeedTrip& trip, const ReceivedDatagram& received);
-  void send_batch(const Subscriber& subscriber) const;
+  /// Sends as many inputs from `first_index` on as fit a datagram. Returns the index of the first that did not.
+  std::uint64_t send_batch(const SocketAddress& destination, std::uint64_t first_index) const;
+  void stream_inputs();
 
   const Plan& plan_;
   UdpSocket socket_;
   Duration lookahead_;
   ReplicaMonitor monitor_;
   std::deque<SequencedInput> log_;
+  /// The size of `log_` at each of the latest seals, oldest first.
+  std::array<std::uint64_t, kInputCopyCount> sealed_log_sizes_{};
+  /// The first input of the next batch to all subscribers.
+  std::uint64_t stream_index_ = 0;
   Tick sealed_horizon_;
   /// From a replica that has applied the whole log.
   std::optional<Tick> idle_until_;
-  std::map<std::optional<AreaId>, Subscriber> subscribers_;
+  std::map<std::optional<AreaId>, SocketAddress> subscribers_;
   std::set<std::tuple<Timestamp, TerminalId, bool>> known_trips_;
   std::deque<TripSignal> trip_signals_;
   bool is_cancelled_ = false;

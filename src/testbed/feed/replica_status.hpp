@@ -18,6 +18,8 @@ struct ReplicaStatus {
   /// The inputs that the replica has received, and their horizon.
   std::uint64_t input_count = 0;
   Tick sealed_horizon;
+  /// A batch has shown that the log has further inputs. The sequencer replies with those from `input_count` on.
+  bool is_missing_inputs = false;
   /// The last multiple of kDigestInterval that it has simulated, and GridSimulator::get_digest() on that tick.
   Tick checkpoint;
   std::uint64_t digest = 0;

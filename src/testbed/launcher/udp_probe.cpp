@@ -16,6 +16,8 @@ constexpr std::size_t kPendingPairCount = 4096;
 constexpr Duration kMinClockProbeInterval = 20ms;
 /// Limits the coordinator to 4,000 clock probes a second from all hosts together.
 constexpr Duration kClockProbeIntervalPerHost = 250us;
+/// The start of a run waits for each host's first measurement. Later ones can be less frequent by this factor.
+constexpr int kLaterClockProbeIntervalFactor = 4;
 constexpr std::size_t kClockWindowSamples = 32;
 constexpr std::uint32_t kProbeMagic = 0x32'42'52'50;  // "PRB2"
 
@@ -98,8 +100,9 @@ void UdpProbe::run_until_stopped() {
 
 void UdpProbe::send_due_probes(Timestamp now) {
   if (now >= next_clock_probe_at_) {
+    const Duration interval_per_host = kClockProbeIntervalPerHost * (worst_clock_ ? kLaterClockProbeIntervalFactor : 1);
     next_clock_probe_at_ =
-        now + std::max(kMinClockProbeInterval, kClockProbeIntervalPerHost * std::ssize(setup_.placement.hosts));
+        now + std::max(kMinClockProbeInterval, interval_per_host * std::ssize(setup_.placement.hosts));
     send_probe(setup_.get_coordinator().address, {.sent_at = read_system_time()});
   }
   if (now >= next_path_probe_at_) {

@@ -116,6 +116,19 @@ TEST_F(GridReplicaTest, ReplicasAgreeDespiteLossAndDifferentPollIntervals) {
   EXPECT_GT(record.testbed.replica_lags[2].lag.p50, record.testbed.replica_lags[0].lag.p50 + 2ms);
 }
 
+TEST_F(GridReplicaTest, InputsOfOneRoundTripMayExceedADatagram) {
+  start_run();
+  hosts[1].proxy.added_delay = 20ms;
+  constexpr int kInputsPerTick = 3;
+  for (int index = 1; index <= 2000 * kInputsPerTick; ++index) {
+    sequencer->append_input(BreakerLockout{TerminalId{}});
+    run_for(index % kInputsPerTick == 0 ? 1ms : 0ms);
+  }
+  EXPECT_LT(make_record().testbed.replica_lags[1].lag.p50, 40ms);
+  run_for(2s);
+  expect_agreement();
+}
+
 TEST_F(GridReplicaTest, PartitionedReplicaCatchesUpAndOnlyItsAreaHasAnOutage) {
   start_run();
   run_for(1s);

@@ -20,7 +20,7 @@ class LossyProxy {
       client_ = is_from_server ? client_ : received.source;
       for (const double probability : {0.8, 0.05}) {
         if (!is_cut && random_.draw_bernoulli(probability)) {
-          in_flight_.insert({now + from_milliseconds(random_.draw_uniform(0, 4)),
+          in_flight_.insert({now + added_delay + from_milliseconds(random_.draw_uniform(0, 4)),
                              {is_from_server ? client_ : server_, {received.bytes.begin(), received.bytes.end()}}});
         }
       }
@@ -32,6 +32,8 @@ class LossyProxy {
   }
 
   bool is_cut = false;
+  /// In each direction.
+  Duration added_delay{};
 
  private:
   SocketAddress server_;

@@ -59,8 +59,6 @@ struct InputBatch {
   std::uint64_t first_index = 0;
   /// Every input that follows this batch has this tick or a later one.
   Tick horizon;
-  /// Further inputs did not fit.
-  bool is_truncated = false;
 };
 
 /// Followed by a ReplicaStatus. Subscribes its sender's address to the sequencer's log.
