@@ -406,3 +406,49 @@ Three changes lighten the coordinator:
   A first version rewound the stream at each gap instead. With 20% loss and a round trip of 44 ms, that left outages of 0.5 s.
 - After its first measurement, a host probes the coordinator's clock a quarter as often: 1,000 datagrams a second in all, instead of 4,000.
 - Other hosts collect the records and serve the time.
+
+The product is that of e5a5b4db. **Both runs were valid, and no connection was lost** but through an injected failure. They took 181 core-hours, of which 93 were the start. Four holders were killed at 60 s in each.
+The second had mixed stations, a trip delay of 100 ms, 560 bus faults and 560 stuck breakers. Five machines lost their power in it: one master's, both masters' of another area, a witness's, and one of four substations. Then six machines, two of them masters', were cut off for 5 s.
+
+| Run | Violations | Missed | Probe late, all / faulted lines | Multiple | Worst area (its probe) | Interrupted faults missed | Handovers | Miss stages | Simulator lag, p99.9, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Single busbars, seed 1601 | 1 | 945 of 23,040, 4.10% | 2.50% / 2.30% | 1.64 | 11.81% (11.91%) | 2 of 4 | 270 | network 567, substation 156, frames 65, authority 64, testbed 62, master 31 | 108 |
+| Mixed, with real failures, seed 1602 | 0 | 1,314 of 12,658, 10.38% | 5.21% / 5.12% | 1.99 | 28.92% (6.75%), whose masters both lost their power | 0 of 3 | 509 | network 742, master 226, testbed 175, frames 94, authority 61, substation 14 | 160 |
+
+The violation is a [needless gap](bugs/needless-gaps-on-stalling-hosts.md) of 2 ms. No fault was unreported, and no decision unsaved. In the second run, 204 of the misses are `no_holder`, and 511 of 523 reclose and breaker-failure stages were on time.
+
+| Phase of the faults on time, ms | Floor, p50 | Single busbars: p50 / p90 / p99 / max | Mixed: p50 / p90 / p99 / max |
+| --- | --- | --- | --- |
+| Detection, with the trip delay | 1.00 | 1.00 / 1.00 / 4.00 / 64.00 | 101.00 / 105.00 / 117.00 / 177.00 |
+| Frames to the master | 6.25 | 8.05 / 10.57 / 23.25 / 68.41 | 8.78 / 12.45 / 29.77 / 76.21 |
+| Master | 0.00 | 0.08 / 0.26 / 0.74 / 6.16 | 0.12 / 0.37 / 1.31 / 6.26 |
+| Command, until verified | 6.25 | 8.02 / 10.17 / 13.26 / 14.82 | 7.83 / 10.32 / 13.72 / 14.77 |
+| Interlock | 0.00 | 0.00 / 0.91 / 5.79 / 10.56 | 0 |
+| From the last required frame | 6.25 | 8.35 / 10.57 / 13.81 / 14.90 | 8.03 / 10.58 / 14.02 / 14.94 |
+| From inception | 13.64 | 17.58 / 22.02 / 35.69 / 80.35 | 119.49 / 126.78 / 145.97 / 190.68 |
+
+| Hosts with single busbars: % of all cores, median (most) | Count | user | kernel | disk | steal | idle |
+| --- | --- | --- | --- | --- | --- | --- |
+| distributor | 16 | 6.2 (8) | 8.4 (16) | 0.0 (0) | 0.8 (53) | 84.6 (87) |
+| master | 28 | 15.7 (17) | 32.8 (38) | 1.7 (2) | 6.0 (54) | 41.3 (52) |
+| substation | 449 | 6.5 (48) | 13.1 (50) | 0.5 (2) | 1.4 (65) | 74.6 (95) |
+
+**The median takes 1.29 times its floor, and the machines mostly waited.** The two crossings of the real network are 2.9 ms of the 3.5 above it. The master takes half as long as with 0.7.0, since it polls.
+
+**The target of 1.5 times the probe's misses is missed:** 1.64, against 1.70 to 2.10 before, on other machines and from one run. The commands that the network delayed are 2.46% of the faults, which is the probe's share. What stands in the way is what a probe does not do:
+
+| Cause | Share of the faults |
+|---|---|
+| The interlock: 137 trips lacked a far end's confirmation in time, and 30 read `interrupted` | 0.7% |
+| Frames that came after the window had closed, or not at all | 0.3% |
+| Authority, mostly at the 270 handovers away from a stalled holder | 0.3% |
+| The testbed | 0.3% |
+| The master's host | 0.1% |
+
+Reaching 1.5 needs 0.35 point. The interlock's confirmation is a third crossing of the same network, and without it a pulse trips a healthy line.
+
+**The last ones were on slower machines.** All 27 outages of the feed were in one area, and one distributor had over half of its time stolen. Such outages and delays held trip signals back, so 11 substations executed a breaker-failure stage for a breaker that the simulator had not yet opened.
+That is the likely cause of the earlier run's flag of P6 too. Here, the one healthy stage that a master decided without its execution began in such an outage: the simulated breaker conducted for 133 ms after its trip.
+
+Healthy zones were refused 738 times with single busbars, or 3.2 in 100 faults, and 18,567 times in the run with real failures. Those counts include the times in which neither master had the frames.
+Of the faults, 16 were refused as `contradictory_evidence`, all from one phase to ground and most through over 20 ohm: 4 without the trip delay, and 12 with it.
