@@ -209,3 +209,4 @@ Start with [the main job and its target](main-job-and-target.md), [handover](han
 - [release-0.7.0](release-0.7.0.md): Against 0.6.0 and the first version, a storm has a quarter of the traffic, and no shorter latency. Data of 0.4.0 to 0.6.0 opens, and an upgrade interrupts protection for about 1 s.
 - [review-of-changed-tests-after-0.7.0](review-of-changed-tests-after-0.7.0.md): Seven changes checked less than before, and six were repaired.
 - [review-of-changed-tests-with-the-lease-trial](review-of-changed-tests-with-the-lease-trial.md): Five changes checked less than before. Four were repaired, and one is the cost of a fix.
+- [review-of-claimed-impossibilities](review-of-claimed-impossibilities.md): Twelve claims that no fix exists were refuted in whole or in part, three of them healthy trips. The others are upheld or are trade-offs.

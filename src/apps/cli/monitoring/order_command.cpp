@@ -165,7 +165,9 @@ void add_target_options(CLI::App& parser, OrderOptions& options) {
         ->check(reject_empty);
   }
   if (sets_block || options.action == OrderAction::trip_test) {
-    group.add_option("--breaker", options.selection.breaker, "SUBSTATION/TERMINAL_ID or SUBSTATION/ZONE")
+    group
+        .add_option("--breaker", options.selection.breaker,
+                    "A breaker's name, or SUBSTATION/ and the name or id of its terminal or zone")
         ->check(reject_empty);
   }
 }

@@ -82,8 +82,8 @@ CampaignStatistics run_class(const CampaignCommandOptions& options, FailureClass
 
 ExitStatus run_classes(const CampaignCommandOptions& options) {
   if (options.campaign.min_order_count > 0 && options.class_names != std::vector<std::string>{"mixed"}) {
-    throw InputError(fmt::format("--orders with --class {}: only the class mixed draws orders",
-                                 fmt::join(options.class_names, ",")));
+    throw InputError(
+        fmt::format("--orders with --class {}: expected --class mixed", fmt::join(options.class_names, ",")));
   }
   if (options.campaign.has_event_minimum() &&
       std::ranges::count(options.class_names, get_name(FailureClass::zone_move)) > 0) {
@@ -132,7 +132,7 @@ CommandHandler configure_campaign(CLI::App& parser) {
   add_count("--runs", options->run_count, "Least number of runs (default: 100, without another minimum)");
   add_count("--faults", campaign.min_fault_count, "Least number of faults");
   add_count("--handovers", campaign.min_handover_count, "Least number of handovers");
-  add_count("--orders", campaign.min_order_count, "Least number of operators' orders, which only `mixed` draws");
+  add_count("--orders", campaign.min_order_count, "Least number of operators' orders; needs --class mixed");
   add_count("--max-failures", campaign.max_failure_count, "Stop after this many failed runs (default: 100)");
   add_count("--threads", campaign.thread_count, "Default: one for each core");
   parser.add_flag("--strict", campaign.check.is_strict, "As for `wabp simulate`");
