@@ -37,7 +37,11 @@ The tracker's state shares the four bits of `EndState::failure_sides`, which onl
 ## The same fault in front of a bus
 
 With the CT on the line's side, the fault's current counts in the bus zone, and the whole healthy bus tripped. A bus that carried load while this breaker was idle has another source, and that source would feed a fault of the bus too.
-The [differentials without that CT](bugs/bus-trip-omitted-a-needed-breaker.md) must therefore operate, exactly as if it read open. The load must be 0.4 pu, so that its source gives a bolted fault the documented pickup.
+The [differentials without that CT](bugs/bus-trip-omitted-a-needed-breaker.md) must therefore operate, exactly as if it read open. The load must exceed 0.1 pu, and four times what the idle breaker carried.
+The first limit was 0.4 pu, which gives a bolted fault the documented pickup; a source that stays under it now costs a refusal. A plain limit of 0.1 pu was rejected: two lines that share 0.16 pu would both be idle, and every fault of their bus refused.
+
+A breaker that has just interrupted its load is idle after three ticks without a tick current, if the bus is balanced. The pause of a saturated CT unbalances it. The other CTs' sum holds that load for a cycle, so a current
+that returns in that time trips nothing until the cycle has passed.
 On a double busbar only the bays of the VT's busbar count, because an empty busbar can be closed onto its fault.
 
 ## What remains
@@ -46,7 +50,7 @@ On a double busbar only the bays of the VT's busbar count, because an empty busb
 |---|---|
 | The far end has no position input, and under 0.05 pu of charging current | Equal to a closure onto a fault with that end open |
 | The far voltage changes by 88% of the near one or more, as beside a short parallel line; or the near one by under 0.03 pu | Within the VTs' errors of a fault at the line's terminal, with no far infeed |
-| A bus with under 0.4 pu of load | Equal to its own fault with that bay as the only source |
-| A bus whose breaker opened under a cycle before, with a late position | Its phasor has not yet become idle |
+| A bus with under 0.1 pu of load | Equal to its own fault with that bay as the only source |
+| A bus whose breaker opened under 3 ms before | Equal to a zero crossing |
 
 Each needs a breaker that does not read open. The trip starts the breaker-failure stage that clears the fault.

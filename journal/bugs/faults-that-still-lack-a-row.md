@@ -6,7 +6,6 @@
 
 | Symptom | Cause | Test (expected failure) |
 |---|---|---|
-| A fault of 0.7 pu under a through current of 9.5 pu has no row | It is within the CTs' class errors, and reads healthy at every tick | `simulation.KnownViolations.ShortWeakFaultDuringTwoOthersHasARowWithATripDelay` |
 | A weak fault of 11 ms on a line with an open end has no row | That end sends 60 ticks a second, and both ticks in the fault were under the reporting threshold | `protection.DecisionEngineTest.WeakFaultOfUnderACycleOnAnOpenEndedLineHasARow`: 4 of 17 phases. Seed 850673 of `backup_duty` showed it at one timing only, and is now an ordinary test |
 | A bus fault in the first second of a standing mismatch shares its refusal | The substation takes both for one fault until the mismatch has lasted 1 s | `replay.WrongScaleTest.FaultInTheFirstSecondOfTheMismatchHasItsOwnRefusal` |
 | Without a position input, a stuck breaker whose current returns after 80 ms gets no stage | Its readings equal those of a reclose. The zone gets a new row and a new timer | `protection.BreakerMonitorTest.CurrentThatReturnsAtAnUnchangedVoltageWithoutAPositionIsSuspected` |

@@ -16,3 +16,10 @@
 
 `wabp campaign --class backup_duty --substations 5 8 --runs 1 --seed 870054` also reads `cleared_by_main` for a fault that outlasted its delay, as with release 0.7.0. Whether the cause is the same was not traced.
 So did one fault of `noisy_hosts.py` with host kills and a delay of 100 ms, at commit a657e900.
+
+## Two more causes, from 10,000 faults of `backup_duty`
+
+| Seed | Cause | Fix and test |
+|---|---|---|
+| 32010026 | A fault under a through current picked up 4 ms late. That added to the 17 ms by which a clearance may exceed the delay | The onset is extrapolated from the phasor's rise. `BackupDutyCampaign.FaultThatPicksUpLateAndOutlastsItsDelayIsNoClearance` |
+| 32010163 | A breaker closed onto a bus that backup relays had just isolated. The decay of the old fault's phasor became a new episode, which ended within its delay | An episode that follows an isolation and ends within a cycle has no row. `BackupDutyCampaign.ClosureOntoABusThatBackupRelaysHaveJustClearedIsNoClearance` |

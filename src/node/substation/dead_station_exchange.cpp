@@ -167,7 +167,9 @@ std::optional<DryRunVerdict> DeadStationExchange::find_evidence_error(ZoneId zon
   }
   const auto is_reachable = [&](NodeId far_end) { return far_end == id_ || is_heard(far_end, kDryRunLifetime, now); };
   const DeadStationReport& report = zone.sampler.get_report();
-  if (now - report.tick > kDryRunLifetime || !report.samples.back().has_flag(DeadStationSample::kIsUsableBit) ||
+  const bool lacks_voltage = !zone.sampler.has_sound_vt() && zone.store.get_far_ends().size() == 1;
+  if (lacks_voltage || now - report.tick > kDryRunLifetime ||
+      !report.samples.back().has_flag(DeadStationSample::kIsUsableBit) ||
       !std::ranges::all_of(zone.store.get_far_ends(), is_reachable)) {
     return DryRunVerdict{Verdict::incomplete_evidence};
   }

@@ -132,7 +132,7 @@ void DeadStationSampler::add_sample(const Measurement& measurement, std::span<co
   SequenceCurrents currents{};
   Phasor highest_voltage;
   report_.readings.clear();
-  has_single_core_ = false;
+  has_single_core_ = has_sound_vt_ = false;
   for (Terminal& terminal : terminals_) {
     const TerminalRecord& record = records[terminal.index];
     Reading reading{.tick = measurement.tick,
@@ -154,7 +154,12 @@ void DeadStationSampler::add_sample(const Measurement& measurement, std::span<co
     const BusMeasurement& bus = measurement.get_terminal_bus(terminal.index, terminal.bus_index);
     if (record.is_usable() && bus.is_valid) {
       reading.voltage = bus.voltage;
-      sample.flags |= has_undervoltage(terminal, bus.voltage, records) ? DeadStationSample::kHasUndervoltageBit : 0;
+      // A blown fuse would give every sample an undervoltage, and leave the rule without a reference.
+      const bool has_sound_vt = !record.has_flag(TerminalFlag::instrument_failed);
+      has_sound_vt_ |= has_sound_vt;
+      if (has_sound_vt && has_undervoltage(terminal, bus.voltage, records)) {
+        sample.flags |= DeadStationSample::kHasUndervoltageBit;
+      }
       highest_voltage = std::ranges::max(highest_voltage, compute_positive_sequence(bus.voltage) * terminal.rotation,
                                          {}, get_magnitude);
     }

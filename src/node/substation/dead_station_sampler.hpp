@@ -23,6 +23,8 @@ class DeadStationSampler {
   bool is_report_due() const { return (changes_ & due_changes_).any(); }
   bool has_recent_change() const { return changes_.any(); }
   bool has_single_core() const { return has_single_core_; }
+  /// Returns whether the latest sample has the voltage of a terminal without a failed instrument.
+  bool has_sound_vt() const { return has_sound_vt_; }
 
  private:
   /// What a step is detected in.
@@ -65,6 +67,7 @@ class DeadStationSampler {
   SampleSet changes_;
   SampleSet due_changes_;
   bool has_single_core_ = false;
+  bool has_sound_vt_ = false;
 };
 
 }  // namespace wabp

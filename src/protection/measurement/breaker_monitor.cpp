@@ -52,6 +52,8 @@ constexpr Duration kMinFlashoverPause = 10ms;
 constexpr Duration kMinOpenPolePause = 18ms;
 /// A longer dead time holds a checkpoint without current.
 constexpr Duration kMaxUnrecordedDeadTime = kFilterSettlingTime + kCheckpointInterval + 12ms;
+/// Longer than the phasor of an interrupted current takes to fall from the detector to the pickup.
+constexpr Duration kMinWeakCurrentDuration = 15ms;
 /// A trip that no reclosure follows is forgotten this long after the breaker-failure timeout.
 constexpr Duration kTripRetention = 380ms;
 
@@ -300,9 +302,12 @@ PhaseSet BreakerMonitor::confirm_poles(Tick tick, const BreakerConditions& condi
     return PhaseSet{}.set();
   }
   const PhaseSet ct_poles = detect_flow(tick, conditions.redundant_reading->smaller_core, timer_->last_core_flow_ticks);
+  const PhaseSet balance_poles =
+      detect_flow(tick, conditions.redundant_reading->bus_balance, timer_->last_balance_flow_ticks);
+  // A tripped bus has no through current, so the remainder of its sum may be what another stuck breaker feeds.
+  const bool needs_both_cores = !window_start_ && conditions.redundant_reading->larger_core.current != ThreePhase{};
   // An earthing switch may be closed between an open breaker and its CT.
-  return (timer_->was_closed ? ct_poles : PhaseSet{}) |
-         detect_flow(tick, conditions.redundant_reading->bus_balance, timer_->last_balance_flow_ticks);
+  return (timer_->was_closed ? ct_poles : PhaseSet{}) | (needs_both_cores ? balance_poles & ct_poles : balance_poles);
 }
 
 PhaseSet BreakerMonitor::detect_hidden_flow(Tick tick, const BreakerConditions& conditions) {
@@ -426,6 +431,21 @@ bool BreakerMonitor::update_paused_timer(Tick tick, const BreakerConditions& con
                      : tick < timer.last_current_tick + kFilterSettlingTime;
 }
 
+bool BreakerMonitor::update_weak_current(Tick tick, const CoreMeasurement& reading, PhaseSet poles, bool is_postponed) {
+  FailureTimer& timer = *timer_;
+  const bool has_weak_current = std::ranges::any_of(std::array{0, 1, 2}, [&](std::size_t pole) {
+    const double current_pu = get_magnitude(reading.current[pole]);
+    return poles[pole] && current_pu > thresholds_pu_.pickup &&
+           reading.distortion_pu[pole] < kMinSubsidenceDistortion * current_pu;
+  });
+  if (has_weak_current && has_position_ && is_position_closed_ && tick >= std::ranges::min(timer.pole_expiries) &&
+      tick > timer.last_current_tick + kInterruptionTime) {
+    timer.weak_current_duration += 1ms;
+  }
+  return timer.weak_current_duration >= kMinWeakCurrentDuration &&
+         (!has_weak_current || !is_postponed || is_retention_over(tick + 1ms));
+}
+
 BreakerMonitor::ReturnedCurrent BreakerMonitor::classify_returned_current(const ThreePhase& current,
                                                                           const BreakerConditions& conditions) const {
   // Only its position would show that the breaker has not reclosed onto a faulted bus, and that input may have failed.
@@ -508,7 +528,9 @@ bool BreakerMonitor::update_timer(Tick tick, const CoreMeasurement& reading, con
     return tick <= timer.expiry + kMinDeadTime;
   }
   if ((faulted_poles & currents.present).none()) {
-    return update_paused_timer(tick, conditions);
+    const bool is_postponed = update_paused_timer(tick, conditions);
+    timer.has_pending_return |= update_weak_current(tick, reading, faulted_poles, is_postponed);
+    return is_postponed || timer.has_pending_return;
   }
   if (follows_dead_time(tick)) {
     if (defer_returned_current(tick, faulted_poles & currents.alternating, conditions)) {

@@ -112,6 +112,8 @@ class BreakerMonitor {
     std::optional<Tick> returned_at{};
     /// The bus voltage at the last tick of the latest pause.
     ThreePhase paused_voltage{};
+    /// For how long after the timeout a faulted pole has read closed, with a measurable current under the detector.
+    Duration weak_current_duration{};
     /// The position has been open while no faulted pole conducted.
     bool has_opened = false;
     /// The position has been closed at or since the trip.
@@ -151,6 +153,9 @@ class BreakerMonitor {
                     const BreakerConditions& conditions);
   /// The same, at a tick without current in any faulted pole.
   bool update_paused_timer(Tick tick, const BreakerConditions& conditions);
+  /// Updates FailureTimer::weak_current_duration for the faulted `poles`. Returns whether such a current has lasted,
+  /// and can no longer rise above the detector. The stage must then be refused.
+  bool update_weak_current(Tick tick, const CoreMeasurement& reading, PhaseSet poles, bool is_postponed);
   ReturnedCurrent classify_returned_current(const ThreePhase& current, const BreakerConditions& conditions) const;
   /// Returns whether a current that has returned in the faulted `poles` is too recent to classify.
   bool defer_returned_current(Tick tick, PhaseSet poles, const BreakerConditions& conditions);

@@ -15,8 +15,12 @@ constexpr double kSumErrorRatio = 0.025;
 constexpr double kMinSampleToMeanRatio = 0.3;
 /// Longer than any breaker's failure takes to clear. A current that outlasts it may be an induced one.
 constexpr int kOpeningTimeoutTicks = 500;
-/// A source that supplies this load feeds a bolted fault with at least the documented pickup.
-constexpr double kMinSourceCurrentPu = 0.4;
+/// A load of this multiple of a breaker's current has another source.
+constexpr double kMinLoadToIdleRatio = 4;
+/// Longer than a zero crossing of a tick current's ripple.
+constexpr int kInterruptionTickCount = 3;
+/// The phasors and the increments hold an interrupted current for this long.
+constexpr int kDecayTickCount = kFilterSettlingTime.count() + 1;
 
 /// Unlike the change of the phasors, does not grow at an off-nominal frequency.
 double compute_magnitude_change(const ThreePhase& voltage, const ThreePhase& reference) {
@@ -45,15 +49,10 @@ void BusCurrentCheck::add_reading(std::size_t position, const CoreMeasurement& r
       std::ranges::any_of(reading.increment, [](double increment_pu) { return std::abs(increment_pu) > kSumNoisePu; });
   const bool is_isolated = isolated_breakers_[position] =
       (has_current || has_increment) && remaining_ticks == 0 && !conducting_breakers_[position];
-  if (!has_current && !has_increment) {
-    idle_breakers_.set(position);
-    resumed_breakers_.reset(position);
-  } else if (idle_breakers_[position]) {
-    idle_breakers_.reset(position);
-    resumed_breakers_[position] = load_pu_ > kMinSourceCurrentPu;
-    balanced_tick_count_ = 0;
+  update_conduction(position, reading, has_current || has_increment);
+  if (is_breaker_closed && !is_foreign) {
+    largest_current_pu_ = std::max(largest_current_pu_, std::min(current_pu, get_max_magnitude(reading.tick_current)));
   }
-  largest_current_pu_ = std::max(largest_current_pu_, is_breaker_closed && !is_foreign ? current_pu : 0);
   for (std::size_t phase = 0; phase < sums_.size(); ++phase) {
     Sums& sums = sums_[phase];
     sums.mismatch += reading.current[phase];
@@ -61,6 +60,29 @@ void BusCurrentCheck::add_reading(std::size_t position, const CoreMeasurement& r
     sums.restraint_pu += get_magnitude(reading.current[phase]);
     sums.sample_pu += reading.samples[phase];
     sums.increment_pu += reading.increment[phase];
+  }
+}
+
+void BusCurrentCheck::update_conduction(std::size_t position, const CoreMeasurement& reading, bool has_current) {
+  auto& [idle_current_pu, pause_tick_count] = pauses_[position];
+  const double current_pu = get_max_magnitude(reading.current);
+  const double tick_current_pu = get_max_magnitude(reading.tick_current);
+  const int previous_tick_count = pause_tick_count;
+  // The pause of a saturated CT unbalances the bus section.
+  const bool is_paused = tick_current_pu < kSumNoisePu &&
+                         (previous_tick_count >= kInterruptionTickCount ||
+                          (balanced_tick_count_ > 0 && (previous_tick_count > 0 || current_pu > 2 * kSumNoisePu)));
+  pause_tick_count = is_paused && has_current && previous_tick_count < kDecayTickCount ? previous_tick_count + 1 : 0;
+  if (!has_current || pause_tick_count >= kInterruptionTickCount) {
+    idle_current_pu = has_current ? tick_current_pu : current_pu;
+    resumed_breakers_.reset(position);
+  } else if (idle_current_pu) {
+    resumed_breakers_[position] = load_pu_ > std::max(kSumNoisePu, kMinLoadToIdleRatio * *idle_current_pu);
+    if (resumed_breakers_[position] && previous_tick_count > 0) {
+      remaining_decay_ticks_ = std::max(remaining_decay_ticks_, kDecayTickCount - previous_tick_count);
+    }
+    idle_current_pu.reset();
+    balanced_tick_count_ = 0;
   }
 }
 
@@ -114,7 +136,8 @@ PhaseSet BusCurrentCheck::finish_tick(const BusMeasurement& bus) {
     phases[phase] = phases[phase] && get_magnitude(sums_[phase].mismatch) >= healthy_bound_pu;
   }
   sums_ = {};
-  return phases;
+  remaining_decay_ticks_ = std::max(remaining_decay_ticks_ - 1, 0);
+  return remaining_decay_ticks_ > 0 ? PhaseSet{} : phases;
 }
 
 }  // namespace wabp

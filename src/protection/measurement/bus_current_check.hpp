@@ -33,6 +33,15 @@ class BusCurrentCheck {
     double increment_pu = 0;
   };
 
+  struct Pause {
+    /// The reading of a breaker that may be open. Empty while it conducts.
+    std::optional<double> idle_current_pu;
+    /// Since the interruption of a load that the phasor still holds; otherwise 0.
+    int tick_count = 0;
+  };
+
+  /// Updates `pauses_` and `resumed_breakers_`. `has_current`: the phasor or the increment exceeds the noise.
+  void update_conduction(std::size_t position, const CoreMeasurement& reading, bool has_current);
   /// Returns the largest mismatch that an impulse or switched plant explains. Must be called once in each tick.
   double update_healthy_bound(const BusMeasurement& bus, bool is_disturbed);
 
@@ -50,9 +59,11 @@ class BusCurrentCheck {
   std::array<int, TerminalSet{}.size()> remaining_opening_ticks_{};
   /// The open breakers whose current has not ended since it balanced the bus section.
   TerminalSet conducting_breakers_;
-  /// Those without current in the previous reading.
-  TerminalSet idle_breakers_;
-  /// Those whose current began beside another source, and has not yet balanced the bus section for a cycle.
+  /// By position.
+  std::array<Pause, TerminalSet{}.size()> pauses_{};
+  /// For this long, the other CTs' sum holds the load that one of `resumed_breakers_` has interrupted.
+  int remaining_decay_ticks_ = 0;
+  /// The breakers whose current began beside another source, and has not yet balanced the bus section for a cycle.
   TerminalSet resumed_breakers_;
   int balanced_tick_count_ = 0;
   /// The largest current of a closed breaker on the VT's busbar: in this tick, and in the last one without a mismatch.

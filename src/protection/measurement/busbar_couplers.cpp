@@ -1,5 +1,8 @@
 #include "protection/measurement/busbar_couplers.hpp"
 
+#include <algorithm>
+
+#include "common/core/phasor_math.hpp"
 #include "protection/measurement/busbar_parts.hpp"
 #include "protection/measurement/busbar_ties.hpp"
 
@@ -8,6 +11,18 @@ namespace {
 
 bool do_coupler_voltages_differ(const BusbarLayout& layout, const BusbarEvidence& evidence, std::size_t coupler) {
   return (evidence.separate_busbars[layout.bays[coupler].coupled_busbar.value()] & evidence.connections[coupler]).any();
+}
+
+/// Returns whether `core` of a coupler of `part` reads over twice as much as its other core.
+bool has_larger_coupler_reading(const BusbarLayout& layout, const BusbarPart& part, const BayCurrents& currents,
+                                std::size_t core) {
+  for (std::size_t bay = 0; bay < layout.bays.size(); ++bay) {
+    if (layout.bays[bay].coupled_busbar && (part.leaving_bays[bay] || part.entering_bays[bay]) &&
+        get_max_magnitude(currents[bay][core]) > 2 * get_max_magnitude(currents[bay][1 - core]) + layout.tolerance_pu) {
+      return true;
+    }
+  }
+  return false;
 }
 
 }  // namespace
@@ -48,6 +63,16 @@ bool may_be_behind_open_coupler(const BusbarLayout& layout, const BusbarEvidence
     }
   }
   return false;
+}
+
+bool may_coupler_core_hide_fault(const BusbarLayout& layout, const BusbarEvidence& evidence,
+                                 const BusbarSelection& selection) {
+  return std::ranges::any_of(divide_busbars(layout, selection.connections), [&](const BusbarPart& part) {
+    return (part.busbars & selection.busbars).none() && std::ranges::any_of(kCoreIndexes, [&](std::size_t core) {
+             return has_larger_coupler_reading(layout, part, evidence.currents, core) &&
+                    !sum_part_currents(layout, part, core, evidence.currents, &evidence.reference).is_balanced();
+           });
+  });
 }
 
 }  // namespace wabp

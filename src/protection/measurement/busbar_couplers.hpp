@@ -13,4 +13,9 @@ BaySet find_faulted_open_couplers(const BusbarLayout& layout, const BusbarEviden
 bool may_be_behind_open_coupler(const BusbarLayout& layout, const BusbarEvidence& evidence,
                                 const BusbarSelection& selection);
 
+/// Returns whether a part outside `selection` is balanced only by the coupler core that reads less, as an open one
+/// does.
+bool may_coupler_core_hide_fault(const BusbarLayout& layout, const BusbarEvidence& evidence,
+                                 const BusbarSelection& selection);
+
 }  // namespace wabp

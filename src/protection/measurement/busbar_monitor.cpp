@@ -117,6 +117,7 @@ void BusbarMonitor::add_zones(const SubstationConfig& config) {
     }
     zone_ids_.push_back(zone.id);
     if (zone.kind == ZoneKind::bus) {
+      bus_zone_id_ = zone.id;
       listed_bays_ = std::move(listed_bays);
     } else {
       failure_zones_.push_back({index, find_bay(config.terminals[index].get_breaker()), std::move(listed_bays)});
@@ -174,6 +175,7 @@ void BusbarMonitor::swap_foreign_records(std::size_t busbar, std::span<TerminalR
 
 void BusbarMonitor::read_currents(const Measurement& measurement, std::span<const TerminalRecord> records) {
   are_cts_linear_ = true;
+  has_unmeasured_coupler_ = false;
   for (std::size_t index = 0; index < bays_.size(); ++index) {
     const TerminalRecord& record = records[bays_[index].terminal_index];
     linearities_[index] = assess_linearity(record);
@@ -182,7 +184,10 @@ void BusbarMonitor::read_currents(const Measurement& measurement, std::span<cons
     if (bays_[index].terminal_index < measurement.terminals.size()) {
       const TerminalMeasurement& first = measurement.terminals[bays_[index].terminal_index];
       const CoreMeasurement& second = first.second_core && first.second_core->is_valid ? *first.second_core : first;
-      // A coupler without a valid core reads 0. If it carries current, no selection then fits.
+      if (layout_.bays[index].coupled_busbar && first.is_breaker_closed && !(first.second_core && second.is_valid)) {
+        last_unverified_coupler_tick_ = measurement.tick;
+        has_unmeasured_coupler_ |= !second.is_valid;
+      }
       const std::array cores{first.is_valid ? &static_cast<const CoreMeasurement&>(first) : &second, &second};
       for (std::size_t core = 0; core < cores.size(); ++core) {
         const auto [a, b, c] = cores[core]->increment;
@@ -226,6 +231,10 @@ void BusbarMonitor::compare_voltages(const Measurement& measurement) {
   }
 }
 
+bool BusbarMonitor::has_unverified_coupler(const References& references) const {
+  return last_unverified_coupler_tick_ >= references.tick - kBusbarReferenceInterval;
+}
+
 BusbarEvidence BusbarMonitor::make_evidence(const References& references, bool is_settled) const {
   return {.connections = read_connections_,
           .reference = references.older,
@@ -237,7 +246,8 @@ BusbarEvidence BusbarMonitor::make_evidence(const References& references, bool i
           .separate_busbars = separate_busbars_,
           .unknown_bays = unknown_bays_,
           .open_couplers = open_couplers_,
-          .settled_couplers = settled_couplers_};
+          .settled_couplers = settled_couplers_,
+          .has_unverified_coupler = has_unverified_coupler(references)};
 }
 
 /// Returns the record of a bay whose BusMonitor has found a fault, or else a mismatch.
@@ -285,7 +295,10 @@ bool BusbarMonitor::lacks_positions(ZoneId zone) const {
   for (std::size_t index = 0; unknown_bays_.any() && index < bays_.size(); ++index) {
     may_have_unknown_tie |= unknown_bays_[index] && read_connections_[index].count() > 1;
   }
-  return (may_have_unknown_tie || has_too_few_positions(unknown_bays_)) && std::ranges::count(zone_ids_, zone) > 0;
+  const bool lacks_coupler_current =
+      has_unmeasured_coupler_ || (zone == bus_zone_id_ && has_unverified_coupler(recent_references_));
+  return (may_have_unknown_tie || has_too_few_positions(unknown_bays_) || lacks_coupler_current) &&
+         std::ranges::count(zone_ids_, zone) > 0;
 }
 
 void BusbarMonitor::append_suspect_bays(std::vector<TerminalId>& breakers) const {
@@ -322,7 +335,9 @@ void BusbarMonitor::update_reference(Tick tick, bool is_picked_up) {
     connections_ = read_connections_;
   } else {
     mismatch_start_ = std::min(mismatch_start_, tick);
-    connections_ = correct_connections(layout_, read_connections_, currents_).value_or(read_connections_);
+    connections_ = has_unverified_coupler(quiet_references_)
+                       ? read_connections_
+                       : correct_connections(layout_, read_connections_, currents_).value_or(read_connections_);
   }
 }
 

@@ -35,8 +35,8 @@ class BusbarMonitor {
   /// Returns since when the load currents have contradicted the position inputs, or have left an unloaded bay's in
   /// doubt; otherwise Tick::max().
   Tick get_mismatch_start() const { return std::min(mismatch_start_, unreported_switching_start_); }
-  /// Returns whether unknown selector positions can prevent a trip of `zone`: those of two bays, or one that may tie
-  /// two busbars.
+  /// Returns whether `zone` may not trip for lack of proven positions: those of two bays are unknown, or one that may
+  /// tie two busbars, or the CT of a closed coupler cannot confirm them.
   bool lacks_positions(ZoneId zone) const;
 
   /// See StationMonitor::list_suspect_bays().
@@ -93,6 +93,8 @@ class BusbarMonitor {
   void read_currents(const Measurement& measurement, std::span<const TerminalRecord> records);
   void update_couplers(Tick tick, std::span<const TerminalRecord> records);
   void compare_voltages(const Measurement& measurement);
+  /// Returns whether a sample of `references` or a later one may have an unverified coupler current.
+  bool has_unverified_coupler(const References& references) const;
   BusbarEvidence make_evidence(const References& references, bool is_settled) const;
   const TerminalRecord* find_leading_record(std::span<const TerminalRecord> records) const;
   void detect_unreported_switching(Tick tick);
@@ -110,6 +112,7 @@ class BusbarMonitor {
   std::vector<FailureZone> failure_zones_;
   /// The bus zone and the breaker-failure zones.
   std::vector<ZoneId> zone_ids_;
+  ZoneId bus_zone_id_{};
   BayConnections read_connections_{};
   /// See BusbarEvidence.
   BaySet unknown_bays_;
@@ -125,6 +128,10 @@ class BusbarMonitor {
   BaySet open_bays_;
   BaySet open_couplers_;
   BaySet settled_couplers_;
+  /// The last tick at which a coupler did not read open, and its CT had one core or no valid one.
+  Tick last_unverified_coupler_tick_;
+  /// The latest tick had such a CT without a valid core.
+  bool has_unmeasured_coupler_ = false;
   std::array<BusbarSet, kMaxBusbars> separate_busbars_{};
   /// The latest of a balanced zone, for a bus fault.
   References recent_references_;

@@ -14,6 +14,8 @@ constexpr double kBusbarSumErrorRatio = 0.05;
 
 }  // namespace
 
+bool PartSum::is_balanced() const { return get_max_magnitude(current) <= std::ranges::max(tolerances_pu); }
+
 BusbarParts divide_busbars(const BusbarLayout& layout, const BayConnections& connections) {
   const std::span<const BusbarSet> bays(connections.data(), layout.bays.size());
   BusbarParts parts;
@@ -70,8 +72,7 @@ bool has_bay_current(const BusbarLayout& layout, const BayCurrents& currents, st
 bool is_busbar_part_balanced(const BusbarLayout& layout, const BusbarPart& part, const BayCurrents& currents,
                              const BayCurrents* reference) {
   return std::ranges::any_of(kCoreIndexes, [&](std::size_t core) {
-    const PartSum sum = sum_part_currents(layout, part, core, currents, reference);
-    return get_max_magnitude(sum.current) <= std::ranges::max(sum.tolerances_pu);
+    return sum_part_currents(layout, part, core, currents, reference).is_balanced();
   });
 }
 

@@ -19,6 +19,8 @@ using BusbarParts = StaticVector<BusbarPart, kMaxBusbars + kMaxBusbarBays>;
 struct PartSum {
   ThreePhase current{};
   std::array<double, 3> tolerances_pu{};
+
+  bool is_balanced() const;
 };
 
 BusbarParts divide_busbars(const BusbarLayout& layout, const BayConnections& connections);

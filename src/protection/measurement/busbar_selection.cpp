@@ -85,7 +85,8 @@ std::optional<BusbarSelection> reconcile_selections(const BusbarLayout& layout, 
       corrected = other;
     }
   });
-  is_ambiguous |= corrected && !fits_reference && may_tie_carry_mismatch(layout, evidence);
+  is_ambiguous |=
+      corrected && (evidence.has_unverified_coupler || (!fits_reference && may_tie_carry_mismatch(layout, evidence)));
   const std::optional<BusbarSelection> selection = corrected ? corrected : read;
   is_ambiguous |= selection && has_unknown_tie(layout, evidence, *selection);
   return is_ambiguous || !selection || may_have_hidden_tie(layout, evidence, *selection) ? std::nullopt : selection;
@@ -104,7 +105,9 @@ std::optional<BusbarSelection> select_unbalanced_part(const BusbarLayout& layout
     return faulted_count == 1 ? std::optional(selection) : std::nullopt;
   };
   const std::optional<BusbarSelection> selection = reconcile_selections(layout, evidence, select);
-  return selection && !may_be_behind_open_coupler(layout, evidence, *selection) ? selection : std::nullopt;
+  const bool is_ambiguous = selection && (may_be_behind_open_coupler(layout, evidence, *selection) ||
+                                          may_coupler_core_hide_fault(layout, evidence, *selection));
+  return is_ambiguous ? std::nullopt : selection;
 }
 
 }  // namespace
@@ -117,6 +120,10 @@ bool are_busbars_balanced(const BusbarLayout& layout, const BayConnections& conn
 }
 
 std::optional<BusbarSelection> select_faulted_busbars(const BusbarLayout& layout, const BusbarEvidence& evidence) {
+  // A coupler's CT that reads 0 moves a fault that only it feeds to the other busbar.
+  if (evidence.has_unverified_coupler) {
+    return std::nullopt;
+  }
   const BaySet faulted_couplers = find_faulted_open_couplers(layout, evidence);
   if (faulted_couplers.none()) {
     return select_unbalanced_part(layout, evidence);

@@ -76,6 +76,8 @@ struct BusbarEvidence {
   BaySet open_couplers{};
   /// The couplers that have carried current for a cycle, so that the voltages hold nothing from before a closure.
   BaySet settled_couplers{};
+  /// A coupler that does not read open has, or had in `reference`, a CT with one core or with no valid one.
+  bool has_unverified_coupler = false;
 };
 
 /// The currents check the inputs of one bay at a time, so they cannot replace those of several.

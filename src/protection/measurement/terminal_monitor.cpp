@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "common/core/phasor_math.hpp"
+#include "common/core/reporting_threshold.hpp"
 #include "protection/measurement/record_encoding.hpp"
 
 namespace wabp {

@@ -136,6 +136,16 @@ Duration extrapolate_decay(std::int64_t previous, std::int64_t current, Duration
                   : kMaxOvershoot;
 }
 
+/// Returns how long ago a current was 0 that has risen from `previous` to `current` within `interval`.
+std::chrono::milliseconds extrapolate_rise(std::int64_t previous, std::int64_t current,
+                                           std::chrono::milliseconds interval) {
+  return current > previous ? std::min(interval * current / (current - previous), kMaxPickupTime) : 0ms;
+}
+
+std::int64_t find_largest_sample(const TripDelayTimer::PhaseSamples& samples) {
+  return std::ranges::max(samples, {}, &TripDelayTimer::PhaseSample::current).current;
+}
+
 }  // namespace
 
 void EpisodeTracker::RiseDetector::add_current(const ZoneSettings& settings, Tick tick, std::int64_t current) {
@@ -193,6 +203,10 @@ bool EpisodeTracker::Episode::has_interrupted_pole(ZoneRecords records) const {
 }
 
 std::optional<EpisodeReport> EpisodeTracker::Episode::make_report(Tick end, bool is_cleared, bool is_followed) const {
+  // A closure onto the dead zone adds no current to the previous fault's decaying phasor.
+  if (follows_isolation && !is_followed && last_tick <= first_tick + kPhasorDecayTime) {
+    return std::nullopt;
+  }
   const bool is_fault = last_operating_tick - kMinOperatingTime >= first_operating_tick;
   // The peer may have seen a beginning that this master missed, and both reports must share a row.
   const Tick start = is_cleared && !follows_episode && onset < first_tick - kMaxOnsetLead ? onset : find_start();
@@ -220,7 +234,7 @@ std::optional<EpisodeReport> EpisodeTracker::add_records(const ZoneConfig& zone,
   }
   const bool is_active = std::ranges::any_of(samples_, &TripDelayTimer::PhaseSample::is_active);
   if (is_active && !was_active) {
-    on_current_start(zone, previous_tick, summary, result);
+    on_current_start(zone, previous_tick, find_largest_sample(previous_samples), summary, result);
   }
   timer_.add_samples(previous_tick, tick, samples_);
   if (!is_active) {
@@ -248,14 +262,16 @@ std::optional<EpisodeReport> EpisodeTracker::add_records(const ZoneConfig& zone,
   return report;
 }
 
-void EpisodeTracker::on_current_start(const ZoneConfig& zone, Tick previous_tick, const RecordSummary& summary,
-                                      const RuleResult& result) {
+void EpisodeTracker::on_current_start(const ZoneConfig& zone, Tick previous_tick, std::int64_t previous_current,
+                                      const RecordSummary& summary, const RuleResult& result) {
   const Tick tick = last_tick_;
   const bool may_have_returned = episode_ && episode_->may_return_in(samples_);
   if (may_have_returned && tick <= episode_->last_tick + kMaxFaultPause) {
     return;
   }
-  Tick onset = tick > previous_tick + kMaxOnsetGap ? find_onset(zone, tick, summary.get_records(), result) : tick;
+  Tick onset = tick > previous_tick + kMaxOnsetGap
+                   ? find_onset(zone, tick, summary.get_records(), result)
+                   : tick - extrapolate_rise(previous_current, find_largest_sample(samples_), tick - previous_tick);
   if (may_have_returned && episode_->may_be_masked && tick <= episode_->last_tick + kMaxMaskingTime) {
     onset = std::min(onset, episode_->onset);
   }
@@ -280,6 +296,7 @@ std::optional<EpisodeReport> EpisodeTracker::end_overlapped_episode(const ZoneCo
   // Without an interruption the fault may be the same, whose later clearance is not within the delay.
   episode_ = {tick, is_interrupted ? onset : episode.onset};
   episode_->follows_episode = true;
+  episode_->follows_isolation = episode.was_isolated;
   timer_ = {};
   return episode.make_report(tick, is_interrupted && episode.has_ended_within_delay(zone.settings, tick), true);
 }
@@ -345,7 +362,7 @@ void EpisodeTracker::update_episode(const ZoneConfig& zone, Tick tick, const Rec
   Episode& episode = *episode_;
   episode.last_tick = tick;
   episode.was_isolated = !summary.has_flag(TerminalFlag::breaker_closed);
-  const std::int64_t current = std::ranges::max(samples_, {}, &TripDelayTimer::PhaseSample::current).current;
+  const std::int64_t current = find_largest_sample(samples_);
   episode.rise.add_current(zone.settings, tick, current);
   episode.current_return.add_current(tick, current);
   for (std::size_t phase = 0; phase < kPhaseCount; ++phase) {

@@ -81,6 +81,8 @@ class EpisodeTracker {
     bool is_interrupted = false;
     /// The zone's current did not pause between the previous episode and this one.
     bool follows_episode = false;
+    /// The same, although all breakers were open before `first_tick`.
+    bool follows_isolation = false;
 
     Tick find_start() const;
     /// Returns the earliest tick at which the present current of the omitted bays may have begun.
@@ -96,8 +98,8 @@ class EpisodeTracker {
   };
 
   /// Starts an episode, unless the current returns after a short pause.
-  void on_current_start(const ZoneConfig& zone, Tick previous_tick, const RecordSummary& summary,
-                        const RuleResult& result);
+  void on_current_start(const ZoneConfig& zone, Tick previous_tick, std::int64_t previous_current,
+                        const RecordSummary& summary, const RuleResult& result);
   bool has_fallen(Tick tick) const;
   /// Returns whether the rule has a later window, or the zone has reclosed, before the current has left the phasors.
   bool is_overlapped(Tick tick, const RecordSummary& summary, const RuleResult& result) const;

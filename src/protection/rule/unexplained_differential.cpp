@@ -93,6 +93,54 @@ bool violates_current_law(const ZoneSettings& settings, ZoneRecords records, boo
   });
 }
 
+/// The error of a linear CT is a share of its current, so it cancels between two ticks with the same through current.
+/// Returns whether the differential of `phase` has risen since the checkpoint `index` by more than the currents' change
+/// explains.
+bool has_differential_risen(const ZoneSettings& settings, ZoneRecords records, std::size_t index, std::size_t phase,
+                            double level) {
+  Phasor sum;
+  Phasor earlier_sum;
+  double largest_change_pu = 0;
+  double uncertainty_pu = 0;
+  for (const TerminalRecord* end : records) {
+    if (index >= end->checkpoints.size() || !end->checkpoints[index].is_usable()) {
+      return false;
+    }
+    const auto& earlier = end->checkpoints[index].currents;
+    const Phasor current = decode_per_unit(end->currents, phase);
+    const Phasor earlier_current = decode_per_unit(earlier, phase);
+    sum += current;
+    earlier_sum += earlier_current;
+    largest_change_pu = std::max(largest_change_pu, get_magnitude(current - earlier_current));
+    // Half a unit is the checkpoint's rounding.
+    uncertainty_pu += (static_cast<double>(get_scale(earlier)) / 2 +
+                       std::abs(static_cast<double>(end->currents.charging_bound * get_scale(end->currents)))) /
+                      kCurrentUnitsPerPu;
+  }
+  return get_magnitude(sum) > get_magnitude(earlier_sum) &&
+         std::min(get_magnitude(sum), get_magnitude(sum - earlier_sum) - uncertainty_pu) >
+             level * compute_reporting_threshold(settings, largest_change_pu);
+}
+
+/// Finds a fault that begins during a through current whose class errors exceed it.
+bool violates_incremental_current_law(const ZoneSettings& settings, ZoneRecords records, double level) {
+  const auto is_linear = [](const TerminalRecord* end) {
+    return end->cores && !end->may_be_saturated() && end->get_offset_phases() == 0;
+  };
+  if (!std::ranges::all_of(records, is_linear) ||
+      !exceeds_pickup(make_reporting_settings(settings), records, static_cast<int>(level * kDropoutPercent))) {
+    return false;
+  }
+  for (std::size_t index = 0; index < records.front()->checkpoints.size(); ++index) {
+    if (std::ranges::any_of(std::array{0, 1, 2}, [&](std::size_t phase) {
+          return has_differential_risen(settings, records, index, phase, level);
+        })) {
+      return true;
+    }
+  }
+  return false;
+}
+
 /// Returns whether the two ends' measurements give different voltages at the line's midpoint or junction. Loops between
 /// phases depend neither on the zero-sequence impedance nor on a parallel circuit.
 bool violates_voltage_law(const TerminalRecord& end, const TerminalRecord& other, double impedance_tolerance_ratio,
@@ -147,8 +195,11 @@ bool has_unexplained_differential(const ZoneConfig& zone, Tick tick, ZoneRecords
     return violates_current_law(zone.settings, records, prefers_other_core, level);
   };
   // A clock error is no fault, and status reports it. It cannot explain that two cores of one CT disagree.
-  return std::ranges::any_of(records, has_other_core) ? is_violated(false) || is_violated(true)
-                                                      : is_violated(false) && !is_mismatch_a_rotation(tick, records);
+  if (std::ranges::any_of(records, has_other_core)) {
+    return is_violated(false) || is_violated(true);
+  }
+  return (is_violated(false) || violates_incremental_current_law(zone.settings, records, level)) &&
+         !is_mismatch_a_rotation(tick, records);
 }
 
 }  // namespace wabp

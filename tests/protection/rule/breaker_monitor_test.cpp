@@ -48,6 +48,30 @@ TEST_F(BreakerMonitorTest, WeakPolesOfAnUnloadedBreakerFailAfterAnotherFaultHasE
   EXPECT_EQ(advance_time(100ms, measurement), std::set{kTripTick + 120ms});
 }
 
+TEST_F(BreakerMonitorTest, ClosedBreakerThatAnotherFaultLeavesUnderTheDetectorIsSuspected) {
+  for (const double current_pu : {0.03, 0.08}) {
+    monitor.discard_trip();
+    monitor.on_trip(std::nullopt, tick, 0b001);
+    advance_time(100ms, make_measurement(5));
+    EXPECT_TRUE(advance_time(100ms, make_measurement(current_pu)).empty());
+    EXPECT_EQ(monitor.get_suspected_failure_start(), std::nullopt);
+    EXPECT_TRUE(advance_time(5ms, make_measurement(0)).empty());
+    EXPECT_EQ(monitor.get_suspected_failure_start().has_value(), current_pu > 0.05);
+  }
+}
+
+TEST_F(BreakerMonitorTest, RemainderOfATrippedBusConfirmsNoCurrentThatOneOfTwoCoresLacks) {
+  const CoreMeasurement current = make_measurement(5);
+  const RedundantReading reading{.bus_balance = current, .larger_core = current, .bus_remainder = current};
+  redundant_reading = &reading;
+  for (const bool is_bus_trip : {true, false}) {
+    monitor.discard_trip();
+    monitor.on_trip(is_bus_trip ? std::nullopt : std::optional(tick), tick);
+    EXPECT_EQ(advance_time(130ms, make_measurement(5)).size(), is_bus_trip ? 0 : 1);
+    EXPECT_NE(monitor.get_suspected_failure_start(), std::nullopt);
+  }
+}
+
 TEST_F(BreakerMonitorTest, IgnoresTheSubsidenceCurrentOfASaturatedCt) {
   monitor.on_trip(kTripTick, kTripTick);
   advance_time(90ms, make_measurement(100));

@@ -36,7 +36,11 @@ class BusbarMonitorTest : public testing::Test {
       for (std::size_t index = 0; index < records.size(); ++index) {
         measurement.terminals[index].current = {currents_pu[index]};
         measurement.terminals[index].increment = {increments_pu[index]};
-        measurement.terminals[index].is_valid = true;
+        measurement.terminals[index].is_valid = index != 4 || is_coupler_valid;
+        measurement.terminals[index].is_breaker_closed = index != 4 || is_coupler_closed;
+        if (index != 4 || has_second_coupler_core) {
+          measurement.terminals[index].second_core = static_cast<CoreMeasurement>(measurement.terminals[index]);
+        }
         measurement.terminals[index].open_disconnectors = open_disconnectors[index];
         measurement.terminals[index].unknown_disconnectors = unknown_disconnectors[index];
         records[index] = {.direction = direction};
@@ -72,6 +76,9 @@ class BusbarMonitorTest : public testing::Test {
   Direction direction = Direction::none;
   std::uint8_t nonlinear_phases = 0;
   bool is_fault_proven = true;
+  bool is_coupler_valid = true;
+  bool is_coupler_closed = true;
+  bool has_second_coupler_core = true;
   Tick tick{10s};
   std::optional<Tick> fault_onset;
 };
@@ -89,6 +96,28 @@ TEST_F(BusbarMonitorTest, KeepsItsSelectionUntilTheFirstBusbarIsCleared) {
   run_ticks(20, {0, 0, -12, -15, 0});
   EXPECT_EQ(records[3].omitted_breakers.mask, 0b00011);
   EXPECT_GT(get_window_start(), cleared_at);
+}
+
+TEST_F(BusbarMonitorTest, RefusesWhileTheCtOfAClosedCouplerHasOneCoreOrNoValidOne) {
+  open_disconnectors = {0b10, 0b10, 0b10, 0b10, 0};
+  // The coupler reads 0, so the fault may be on the spare busbar.
+  const auto is_fault_selected = [&] {
+    run_ticks(100, {3, 1, -2.5, -1.5, 0});
+    const bool is_protected = !monitor.lacks_positions(ZoneId{});
+    fault_onset = tick;
+    run_ticks(3, {-20, -7, -12, -15, 0});
+    fault_onset.reset();
+    EXPECT_EQ(records[0].has_flag(TerminalFlag::bus_faulted), is_protected);
+    return records[0].has_flag(TerminalFlag::bus_faulted);
+  };
+  for (bool* condition : {&is_coupler_valid, &has_second_coupler_core}) {
+    *condition = false;
+    EXPECT_FALSE(is_fault_selected());
+    is_coupler_closed = false;
+    EXPECT_TRUE(is_fault_selected());
+    *condition = is_coupler_closed = true;
+    EXPECT_TRUE(is_fault_selected());
+  }
 }
 
 TEST_F(BusbarMonitorTest, EndFaultOfACouplerThatReadsOpenNeedsALastingVoltageDifference) {

@@ -70,6 +70,13 @@ TEST_F(BusbarSelectionTest, AFailedCoreOfTheCouplerSelectsNoHealthyBusbar) {
   EXPECT_THAT(select_bays(fed_by_coupler), testing::AnyOf(0, 0b10011));
 }
 
+TEST_F(BusbarSelectionTest, ACouplerWithAnOpenAndASaturatedCoreSelectsNoHealthyBusbar) {
+  // The first busbar's own breakers have opened, and its fault is fed through the stuck coupler.
+  BayCurrents currents = make_currents({0, 0, -12, -15, 15});
+  currents[4][0] = {};
+  EXPECT_EQ(select_bays(currents), 0);
+}
+
 TEST_F(BusbarSelectionTest, ASaturatedCouplerIsRefusedAlsoBesideAWrongTie) {
   first_busbar_fault[4].fill({10.0});
   linearities[4] = {0b111, 0b111};

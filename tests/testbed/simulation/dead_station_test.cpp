@@ -55,6 +55,12 @@ class DeadStation : public testing::Test {
   SimulatedRun run;
 };
 
+TEST_F(DeadStation, BusFaultIsClearedBesideABlownFuseAtOneFarEnd) {
+  simulate_events(make_dead_fault("Fenwick", "FEN230") +
+                  "{at_ms = 0, action = 'instrument_failure', kind = 'vt_fuse', target = 'EAS-FEN at EAS230'}");
+  EXPECT_THAT(list_tripped_breakers(), UnorderedElementsAre("DAL-FEN at DAL230B", "EAS-FEN at EAS230"));
+}
+
 TEST_F(DeadStation, BusFaultIsClearedAtEveryFarEnd) {
   simulate_events(make_dead_fault("Fenwick", "FEN230"));
   EXPECT_THAT(list_tripped_breakers(), UnorderedElementsAre("DAL-FEN at DAL230B", "EAS-FEN at EAS230"));

@@ -24,14 +24,27 @@ TEST(FalseRefusalCampaign, OneCoreBusHasNoRefusalLongAfterTheTripOfItsLine) {
   EXPECT_THAT(failures, testing::IsEmpty());
 }
 
-TEST(KnownViolations, ShortWeakFaultDuringTwoOthersHasARowWithATripDelay) {
+std::vector<std::string> list_small_area_failures(FailureClass failure_class, std::uint64_t seed) {
+  const CampaignOptions options{.failure_class = failure_class, .area_sizes = std::array{5, 8}, .one_core_percent = 0};
+  return execute_campaign_run(options, seed).failures;
+}
+
+TEST(BackupDutyCampaign, WeakFaultUnderTheClassErrorOfAThroughFaultHasARow) {
+  EXPECT_THAT(list_small_area_failures(FailureClass::backup_duty, 32010027), testing::IsEmpty());
+}
+
+TEST(BackupDutyCampaign, ShortWeakFaultDuringTwoOthersHasARow) {
   const CampaignRun run =
       execute_campaign_run({.failure_class = FailureClass::backup_duty, .one_core_percent = 0}, 910157);
-  EXPECT_THAT(
-      run.failures,
-      has_known_bug("a fault under 8.5% of another fault's through current has no row", testing::IsEmpty(),
-                    testing::ElementsAre(
-                        "P4: the fault on transformer s0002 230kV at 10815.000 ms was neither decided nor refused")));
+  EXPECT_THAT(run.failures, testing::IsEmpty());
+}
+
+TEST(BackupDutyCampaign, FaultThatPicksUpLateAndOutlastsItsDelayIsNoClearance) {
+  EXPECT_THAT(list_small_area_failures(FailureClass::backup_duty, 32010026), testing::IsEmpty());
+}
+
+TEST(BackupDutyCampaign, ClosureOntoABusThatBackupRelaysHaveJustClearedIsNoClearance) {
+  EXPECT_THAT(list_small_area_failures(FailureClass::backup_duty, 32010163), testing::IsEmpty());
 }
 
 TEST(BackupDutyCampaign, WeakFaultOnAnOpenEndedLineHasARow) {
@@ -70,14 +83,12 @@ event = [{at_ms = 100, action = "cut", target = "Ashford"},
               "P6: [A-Za-z]+ executed dead station Ashford .*, but no fault of that station had lasted for 250 ms"))));
 }
 
-TEST(KnownViolations, StuckBusBreakerBesideASecondBusFaultHasARow) {
-  const CampaignRun run = execute_campaign_run(
-      {.failure_class = FailureClass::stations, .area_sizes = std::array{5, 8}, .one_core_percent = 0}, 8400074);
-  EXPECT_THAT(
-      run.failures,
-      has_known_bug("a stuck breaker can have no row if another bus is faulted before its timeout", testing::IsEmpty(),
-                    testing::ElementsAre("P4: the breaker_failure stage of the fault on bus s0001 230kV at "
-                                         "438.000 ms was neither decided nor refused")));
+TEST(StationsCampaign, StuckBusBreakerBesideASecondBusFaultHasARow) {
+  EXPECT_THAT(list_small_area_failures(FailureClass::stations, 8400074), testing::IsEmpty());
+}
+
+TEST(StationsCampaign, StuckCouplerWithAnOpenAndASaturatedCoreSparesTheOtherBusbar) {
+  EXPECT_THAT(list_small_area_failures(FailureClass::station_failures, 31010138), testing::IsEmpty());
 }
 
 }  // namespace

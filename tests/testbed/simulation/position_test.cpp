@@ -143,6 +143,18 @@ TEST_F(PositionFault, EndFaultOfABreakerThatDoesNotReadOpenSparesALoadedBus) {
   }
 }
 
+TEST_F(PositionFault, EndFaultWithinACycleOfTheOpeningSparesTheBus) {
+  for (const char* keys : {"", "grid.waveforms = true"}) {
+    for (const int at_ms : {580, 588, 594}) {
+      SCOPED_TRACE(fmt::format("opening at {} ms, {}", at_ms, keys));
+      scenario_keys = keys;
+      simulate_events({format_switching(at_ms, "CB01", "open", 60)},
+                      "element_name = 'ASH_N0', end_fault_breaker_name = 'CB01'");
+      expect_refusal();
+    }
+  }
+}
+
 TEST_F(PositionFault, EndFaultOfALineOutOfServiceIsClearedByTheBreakerFailureStage) {
   simulate_events(
       {format_switching(100, "BEL-CAR at BEL400", "open"), format_switching(100, "BEL-CAR at CAR400", "open")},
