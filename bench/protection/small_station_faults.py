@@ -16,6 +16,7 @@ import subprocess
 import sys
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 
 FAULTS_PER_SEED = 17
@@ -43,10 +44,12 @@ def write_scenario(directory: Path, seed: int) -> str:
         "buses": "name,substation,kv,load_mw,load_mvar\nA138,A,138,0,0\n"
                  f"B138,B,138,{0.98 * bus_load_mva:.2f},{0.2 * bus_load_mva:.2f}\n"
                  f"B22,B,22,{0.98 * transformer_load_mva:.2f},{0.2 * transformer_load_mva:.2f}",
-        "lines": f"name,from,to,r_pu,x_pu,b_pu\nAB,A138,B138,{reactance_pu / 8:.4f},{reactance_pu:.4f},{reactance_pu / 5:.4f}",
+        "lines": "name,from,to,r_pu,x_pu,b_pu\n"
+                 f"AB,A138,B138,{reactance_pu / 8:.4f},{reactance_pu:.4f},{reactance_pu / 5:.4f}",
         "transformers": "name,from,to,rating_mva,impedance_percent,vector_group\n"
                         f"T,B138,B22,{transformer_mva},{generator.uniform(6, 14):.1f},YNd1",
-        "generators": f"bus,rating_mva,output_mw,subtransient_x_pu\nA138,{source_mva:.0f},{load_share * LINE_RATING_MVA:.1f},0.2\n"
+        "generators": "bus,rating_mva,output_mw,subtransient_x_pu\n"
+                      f"A138,{source_mva:.0f},{load_share * LINE_RATING_MVA:.1f},0.2\n"
                       f"B138,{source_mva / infeed_ratio:.0f},0,0.2\nB22,{transformer_mva / infeed_ratio:.2f},0,0.2",
     }
     (directory / "grid").mkdir(parents=True)
@@ -56,7 +59,8 @@ def write_scenario(directory: Path, seed: int) -> str:
         f"seed = {seed}\nduration_ms = {INTERVAL_MS * FAULTS_PER_SEED}\n"
         f'grid = {{case = "grid", waveforms = {generator.choice(("true", "false"))}}}\nnetwork.delay_ms = [2, 7]\n'
         f'event = [{{at_ms = 100, action = "fault", element_name = "{ELEMENTS[element]}", '
-        f'type = "{generator.choice(("abc", "ag", "bc", "bcg"))}", repeat = {FAULTS_PER_SEED}, every_ms = {INTERVAL_MS}}}]\n')
+        f'type = "{generator.choice(("abc", "ag", "bc", "bcg"))}", '
+        f'repeat = {FAULTS_PER_SEED}, every_ms = {INTERVAL_MS}}}]\n')
     return element
 
 
@@ -90,14 +94,14 @@ def main() -> int:
     miss_counts: Counter[str] = Counter()
     violation_count = 0
     with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
-        results = pool.map(lambda seed: simulate_seed(options.bin_directory / "wabp", options.output_directory, seed), seeds)
+        results = pool.map(partial(simulate_seed, options.bin_directory / "wabp", options.output_directory), seeds)
         for seed, (element, outcomes, violations) in zip(seeds, results):
             misses = Counter(outcome for outcome in outcomes if outcome != "on_time")
             fault_counts[element] += len(outcomes)
             miss_counts[element] += misses.total()
             violation_count += len(violations)
             if misses or violations:
-                print(f"seed {seed}, {element}: missed {dict(misses)} of {len(outcomes)}, violations {violations}", flush=True)
+                print(f"seed {seed}, {element}: missed {dict(misses)} of {len(outcomes)}, violations {violations}")
     print("missed: " + ", ".join(f"{miss_counts[kind]} of {fault_counts[kind]} {kind} faults" for kind in ELEMENTS)
           + f"; {violation_count} violations")
     return int(violation_count > 0 or 100 * miss_counts.total() > options.max_miss_percent * fault_counts.total())
