@@ -18,7 +18,7 @@ constexpr int kOpeningTimeoutTicks = 500;
 /// A load of this multiple of a breaker's current has another source.
 constexpr double kMinLoadToIdleRatio = 4;
 /// Longer than a zero crossing of a tick current's ripple.
-constexpr int kInterruptionTickCount = 3;
+constexpr int kMinPauseTickCount = 3;
 /// The phasors and the increments hold an interrupted current for this long.
 constexpr int kDecayTickCount = kFilterSettlingTime.count() + 1;
 
@@ -70,10 +70,10 @@ void BusCurrentCheck::update_conduction(std::size_t position, const CoreMeasurem
   const int previous_tick_count = pause_tick_count;
   // The pause of a saturated CT unbalances the bus section.
   const bool is_paused = tick_current_pu < kSumNoisePu &&
-                         (previous_tick_count >= kInterruptionTickCount ||
+                         (previous_tick_count >= kMinPauseTickCount ||
                           (balanced_tick_count_ > 0 && (previous_tick_count > 0 || current_pu > 2 * kSumNoisePu)));
   pause_tick_count = is_paused && has_current && previous_tick_count < kDecayTickCount ? previous_tick_count + 1 : 0;
-  if (!has_current || pause_tick_count >= kInterruptionTickCount) {
+  if (!has_current || pause_tick_count >= kMinPauseTickCount) {
     idle_current_pu = has_current ? tick_current_pu : current_pu;
     resumed_breakers_.reset(position);
   } else if (idle_current_pu) {
