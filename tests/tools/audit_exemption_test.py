@@ -11,13 +11,12 @@ from types import SimpleNamespace
 from typing import Any
 
 from audit.formats import MILLISECOND, Window
-from audit.history import CONFIG_MISMATCH, History
+from audit.history import CONFIG_MISMATCH, EXECUTED, INTERRUPTED, History
 from audit.orders import BREAKER_FAILURE_KIND, Setting
 from audit.random_scenario import generate_scenario
 from audit.rows import check_filters, find_row_errors
 from audit.status import list_symptoms
 from audit.timeline import NEVER, Timeline
-from expected_failure import assert_known_bug
 
 INCEPTION = 5000 * MILLISECOND
 WINDOW = Window(0, 1, INCEPTION)
@@ -35,6 +34,7 @@ class ScriptedHistory(History):
         self.scenario = {"network": {"delay_ms": [2, 6]}}
         self.trip_delays = defaultdict(int)
         self.epoch_masters, self.new_areas, self.final_rows, self.commands = {}, {}, [], []
+        self.executions, self.statuses = [], []
         self.rollout_span = (NEVER, NEVER)
         self.is_random, self.watchdog_pause_count = False, 0
 
@@ -70,8 +70,11 @@ class AuditExemptionTest(unittest.TestCase):
         row = make_row("late", reason="past_deadline", missing_substations=["west"])
         errors = ["names ['west'] as missing, which executed"]
         self.assertEqual(self.list_row_errors(row), errors)
-        assert_known_bug("a row's own reason excuses it", self.list_row_errors(row | {"reason": "interrupted"}),
-                         expected=errors, symptom=[])
+        row["reason"] = "interrupted"
+        self.assertEqual(self.list_row_errors(row), errors)
+        for substation, verdict, expected in ((1, INTERRUPTED, errors), (0, INTERRUPTED, []), (0, EXECUTED, errors)):
+            self.history.executions.append(SimpleNamespace(window=WINDOW, substation=substation, verdict=verdict))
+            self.assertEqual(self.list_row_errors(row), expected)
 
     def test_area_filter_must_keep_the_rows_of_a_zone_that_moves_later(self) -> None:
         self.history.exports = {"rows": [make_row("on_time")], "filters": [
@@ -79,23 +82,29 @@ class AuditExemptionTest(unittest.TestCase):
         errors = ["the filter --area 0 differs in the rows ['0-1-5000']"]
         self.assertEqual(list(check_filters(self.history)), errors)
         self.history.new_areas, self.history.rollout_span = {0: 1}, (10 * INCEPTION, NEVER)
-        assert_known_bug("--area is not checked for a zone that ever moves", list(check_filters(self.history)),
-                         expected=errors, symptom=[])
+        self.assertEqual(list(check_filters(self.history)), errors)
+        self.history.start_rollout()
+        self.assertEqual(list(check_filters(self.history)), [])
 
     def test_long_paths_explain_no_failure_of_the_second_network(self) -> None:
         symptoms = {"the alarm network_b_failed for west"}
         self.assertEqual(self.list_alarm_symptoms("network_b_failed"), symptoms)
         self.history.scenario["network"]["delay_ms"] = [2, 8]
-        assert_known_bug("paths over 7.5 ms excuse network_b_failed", self.list_alarm_symptoms("network_b_failed"),
-                         expected=symptoms, symptom=set())
+        self.assertEqual(self.list_alarm_symptoms("network_b_failed"), symptoms)
+        # Only the node's own alarm at the start of the run shows that its route is too long.
+        for name, started_at, expected in (("east", 0, symptoms), ("west", INCEPTION, symptoms), ("west", 0, set())):
+            self.history.statuses = [{"started_at": started_at, "areas": [
+                {"alarms": [{"alarm": "network_b_failed", "nodes": [name]}]}]}]
+            self.assertEqual(self.list_alarm_symptoms("network_b_failed"), expected)
 
     def test_rejected_command_explains_a_mismatch_only_for_60_seconds(self) -> None:
         self.history.start_rollout()
         symptoms = {"the alarm config_mismatch for west"}
         self.assertEqual(self.list_alarm_symptoms("config_mismatch"), symptoms)
-        self.history.commands = [SimpleNamespace(verdict=CONFIG_MISMATCH, time=INCEPTION, substation=0)]
-        assert_known_bug("one rejected command excuses config_mismatch for ever",
-                         self.list_alarm_symptoms("config_mismatch"), expected=symptoms, symptom=set())
+        for substation, time, expected in ((0, INCEPTION, symptoms), (1, 7 * INCEPTION, symptoms),
+                                           (0, 7 * INCEPTION, set())):
+            self.history.commands = [SimpleNamespace(verdict=CONFIG_MISMATCH, time=time, substation=substation)]
+            self.assertEqual(self.list_alarm_symptoms("config_mismatch"), expected)
 
     def test_area_order_explains_no_inhibition_of_a_tie_breaker(self) -> None:
         line = self.history.zones[0]
@@ -112,8 +121,14 @@ class AuditExemptionTest(unittest.TestCase):
                    if event["action"] == "kill"}
         master_targets = {target for target in targets if target.startswith(("area", "holder", "standby", "masters"))}
         self.assertTrue(master_targets)
-        assert_known_bug("the profile backup kills no substation", bool(targets - master_targets),
-                         expected=True, symptom=False)
+        self.assertTrue(targets - master_targets)
+
+    def test_backup_profile_restarts_no_station_without_dc_supply(self) -> None:
+        for seed in range(100):
+            events = tomllib.loads(generate_scenario(seed, "backup", 10))["event"]
+            self.assertFalse([restart for restart in events for loss in events
+                              if (restart["action"], loss["action"]) == ("restart", "dc_loss")
+                              and 0 <= restart["at_ms"] - loss["at_ms"] <= loss["duration_ms"]])
 
 
 if __name__ == "__main__":

@@ -5,8 +5,8 @@ import re
 from collections import Counter
 from pathlib import Path
 
-from . import (authority, control_room, coverage, durability, gaps, orders, outcomes, predictions, rollouts, rows,
-               safety, status)
+from . import (authority, control_room, coverage, durability, gaps, metrics, orders, outcomes, points, predictions,
+               rollouts, rows, safety, status)
 from .formats import MILLISECOND
 from .history import History, parse_time
 from .mutations import check_mutations, generate_mutations
@@ -34,8 +34,10 @@ CHECKS: dict[str, list[Check]] = {
     "status": [status.check_holders, status.check_area_states, status.check_unprotected_zones,
                status.check_active_orders, status.check_last_orders, status.check_alarms, status.check_recovery],
     "predictions": [predictions.check_predictions],
-    "control room": [control_room.check_text_logs, control_room.check_event_reports, control_room.check_lockouts,
-                     control_room.check_trip_pulses, control_room.check_outstation_states],
+    "control room": [control_room.check_text_logs, control_room.check_event_reports, control_room.check_lockouts],
+    "points": [points.check_pulses, points.check_pulse_delivery, points.check_authority_points,
+               points.check_order_points, points.check_lockout_points, points.check_protection_points],
+    "metrics": [metrics.check_trip_counts, metrics.check_zone_counts],
     "rollout": [rollouts.check_steps, rollouts.check_moved_trips, rollouts.check_released_zones, rollouts.check_arming],
     "report.json": [outcomes.check_reported_violations, outcomes.check_report],
     "coverage": [coverage.check_options, coverage.check_load_shedding],
@@ -47,7 +49,8 @@ SCRIPTED_ONLY_CHECKS: set[Check] = {
     outcomes.check_report, gaps.check_frame_outages, authority.check_issuers, authority.check_witnesses,
     orders.check_scripted_results, status.check_last_orders, status.check_alarms}
 # These know no other cause of an alarm, a gap or a miss than those of random scenarios: no flood and no instrument.
-RANDOM_ONLY_CHECKS: set[Check] = {status.check_recovery, predictions.check_predictions, gaps.check_needless_gaps}
+RANDOM_ONLY_CHECKS: set[Check] = {status.check_recovery, predictions.check_predictions, gaps.check_needless_gaps,
+                                  points.check_protection_points}
 
 
 def find_longest_start(history: History) -> int:

@@ -12,7 +12,7 @@ from http.client import HTTPConnection, HTTPException
 from pathlib import Path
 from typing import Any
 
-RECORDING_VERSION = 6
+RECORDING_VERSION = 7
 POLL_INTERVAL_S = 0.3
 STATUS_POLL_INTERVAL_S = 0.1
 HTTP_TIMEOUT_S = 1
@@ -22,6 +22,7 @@ EVENT_REPORT_COUNT = 8
 TIME_FILTER_COUNT = 15
 FIELD_FILTER_COUNT = 3
 SHED_COUNT_PATTERN = r'datagrams_dropped_total\{.*cause="overload".*\} (\d+)'
+METRIC_PATTERN = r'^(wabp_(?:holds_authority|unprotected_zones|outcomes_total))\{.*?(?:outcome="(\w+)")?\} (\S+)'
 
 # Has `arguments`, `source` (the name of the only master that was asked, or None), `is_http`, `started_at`, `ended_at`,
 # `exit_status`, `stdout` and `stderr`. An order also has `reason` and `is_authorized`.
@@ -105,6 +106,18 @@ class Operator:
             self.send_query(command, source=source)
             wait_for_seconds(STATUS_POLL_INTERVAL_S if command == "status" else POLL_INTERVAL_S)
         self.send_query(command, source=source)
+
+    def poll_metrics(self, master_name: str) -> list[dict[str, Any]]:
+        """Returns samples with `started_at`, `ended_at` and `values`, whose keys are a name and any outcome."""
+        samples = []
+        while self.is_running():
+            started_at = time.time_ns()
+            if (response := self.get_http_response(master_name, "/metrics")) and response[0] == 200:
+                samples.append({"started_at": started_at, "ended_at": time.time_ns(), "values": {
+                    f"{name} {outcome}".strip(): int(value)
+                    for name, outcome, value in re.findall(METRIC_PATTERN, response[1], re.MULTILINE)}})
+            wait_for_seconds(POLL_INTERVAL_S)
+        return samples
 
     def poll_shed_count(self, master_name: str) -> int:
         """Returns the highest count of shed datagrams that the master's metrics showed."""

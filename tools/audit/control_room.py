@@ -1,25 +1,21 @@
-"""The text logs, the event reports, the lockouts and the outstations. Each check yields its violations."""
+"""The text logs, the event reports and the lockouts. Each check yields its violations."""
 
 import csv
 import re
-from bisect import bisect_right
-from collections import defaultdict
+from collections import Counter
 from typing import Iterator
 
 from .formats import MILLISECOND, Window
 from .history import EXECUTED, History, parse_time, parse_window
-from .orders import MAX_SIGNAL_DELAY, find_inhibitions
+from .orders import MAX_SIGNAL_DELAY
 from .rows import has_trip_signal
-from .status import MAX_STATUS_AGE, find_covered_zones, list_area_statuses
+from .status import MAX_STATUS_AGE, list_area_statuses
 from .timeline import overlaps
 from .violations import KeyedViolations, deduplicate_violations
 
 # A running node has written an event to its text log and its outstation after this time.
 EVENT_DELAY = 2000 * MILLISECOND
 LOCKOUT_RESET_TIME = 3000 * MILLISECOND
-IS_HOLDER_ADDRESS = 6
-FIRST_ZONE_ADDRESS, ZONE_ADDRESS_COUNT = 1_000_000, 20
-PROTECTED_OFFSET, TRIPPED_OFFSET = 0, 4
 
 
 def has_failure(history: History, start: int, end: int) -> bool:
@@ -40,11 +36,12 @@ def list_undisturbed_trips(history: History, master: int) -> list[Window]:
 
 
 def check_text_logs(history: History) -> Iterator[str]:
-    """A node logs each trip that no failure disturbed, and none without a trip signal."""
+    """A node logs each trip that no failure disturbed, once, and none without a trip signal."""
     for node, text in enumerate(history.text_logs):
         is_master = node in history.master_areas
-        windows = {parse_window({"id": row_id})
-                   for row_id in re.findall(r"\] (?:trip on_time|command executed) .* id=(\S+)", text)}
+        line_counts = Counter(parse_window({"id": row_id})
+                              for row_id in re.findall(r"\] (?:trip on_time|command executed) .* id=(\S+)", text))
+        windows = set(line_counts)
         expected_windows = list_undisturbed_trips(history, node) if is_master else [
             entry.window for entry in history.executions if entry.substation == node and entry.verdict == EXECUTED
             and not has_failure(history, entry.window.start, entry.window.start + EVENT_DELAY)]
@@ -53,6 +50,8 @@ def check_text_logs(history: History) -> Iterator[str]:
                 yield f"the text log of {history.node_names[node]} lacks {history.format_window(window)}"
             elif not (has_trip_signals(history, window) if is_master else has_trip_signal(history, node, window)):
                 yield f"{history.node_names[node]} logged a trip of {history.format_window(window)}, without a signal"
+            elif line_counts[window] > 1 and not history.is_down(node, window.start, window.start + 2 * EVENT_DELAY):
+                yield f"{history.node_names[node]} logged {history.format_window(window)} {line_counts[window]} times"
 
 
 def check_event_reports(history: History) -> Iterator[str]:
@@ -95,44 +94,3 @@ def check_lockouts(history: History) -> KeyedViolations:
                     and not has_failure(history, trip.time - MAX_STATUS_AGE, end)
                     and history.get_breaker(trip.breaker) not in map(history.find_breaker, listed)):
                 yield trip.time, f"{label} lacks the lockout of breaker {trip.breaker}"
-
-
-def check_trip_pulses(history: History) -> Iterator[str]:
-    """An outstation sends `tripped` for each trip that no failure disturbed, and none without trip signals."""
-    for name, points in history.outstation_points.items():
-        pulses = {((address - FIRST_ZONE_ADDRESS) // ZONE_ADDRESS_COUNT, time_tag)
-                  for _, address, is_on, time_tag in points if is_on and address >= FIRST_ZONE_ADDRESS
-                  and address % ZONE_ADDRESS_COUNT == TRIPPED_OFFSET and time_tag}
-        for zone, start in sorted(pulses):
-            if not has_trip_signals(history, Window(zone, 1, start)):
-                yield f"{name} sent `tripped` for {history.format_window(Window(zone, 1, start))}, without a signal"
-        for window in list_undisturbed_trips(history, history.node_ids[name]):
-            if (window.zone, window.start) not in pulses:
-                yield f"{name} sent no `tripped` for {history.format_window(window)}"
-
-
-@deduplicate_violations
-def check_outstation_states(history: History) -> KeyedViolations:
-    """Without a failure, `zone_protected` is off under a confirmed block, and `this_master_is_holder` is true."""
-    for name, points in history.outstation_points.items():
-        master = history.node_ids[name]
-        changes: dict[int, list[tuple[int, bool]]] = defaultdict(list)
-        for received_at, address, is_on, _ in points:
-            changes[address].append((received_at, is_on))
-
-        def is_point_on(address: int, time: int) -> bool:
-            index = bisect_right(changes[address], (time, True))
-            return index > 0 and changes[address][index - 1][1]
-
-        for time in range(history.description.started_at, history.description.ended_at, MAX_STATUS_AGE):
-            if not has_failure(history, time - EVENT_DELAY, time) and is_point_on(IS_HOLDER_ADDRESS, time):
-                if not history.has_claim(master, time - MAX_STATUS_AGE, time):
-                    yield name, f"{name} sent `this_master_is_holder` at {history.format_time(time)} without a claim"
-        for inhibition in find_inhibitions(history):
-            start = inhibition.order["ended_at"] + 1
-            end = start + MAX_STATUS_AGE
-            if inhibition.is_confirmed(start, end) and not has_failure(history, start - EVENT_DELAY, end):
-                for zone in find_covered_zones(history, history.master_areas[master], inhibition, start, end):
-                    if is_point_on(FIRST_ZONE_ADDRESS + ZONE_ADDRESS_COUNT * zone + PROTECTED_OFFSET, end):
-                        yield (name, zone), (f"{name} sent {history.zones[zone].name} as protected despite the "
-                                             f"{history.format_request(inhibition.order)}")

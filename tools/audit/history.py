@@ -118,6 +118,7 @@ class History(Timeline):
         self.orders = [order for order in recording["orders"] if order["is_authorized"]]
         self.unauthorized_orders = [order for order in recording["orders"] if not order["is_authorized"]]
         self.outstation_points: dict[str, list[Point]] = recording["outstation_points"]
+        self.metric_samples: dict[str, list[dict[str, Any]]] = recording["metric_samples"]
         self.read_rollout(recording["rollout"] or {"steps": [], "new_areas": [], "areas": [
             [self.configs[primary]["master"]["area"] for primary, _ in self.area_masters]]})
         queries = recording["queries"]

@@ -6,8 +6,8 @@ from itertools import islice
 from types import SimpleNamespace
 from typing import Any, Iterable, Iterator
 
-from . import (authority, control_room, coverage, durability, gaps, orders, outcomes, predictions, rollouts, rows,
-               safety, status)
+from . import (authority, control_room, coverage, durability, gaps, metrics, orders, outcomes, points, predictions,
+               rollouts, rows, safety, status)
 from .formats import MILLISECOND
 from .history import BLOCKED, EXECUTED, INCOMPLETE_VERDICTS, History, parse_window
 from .timeline import KILL, NEVER, RESTART
@@ -223,10 +223,13 @@ def generate_coverage_mutations(history: History) -> Iterator[Mutation]:
 def generate_control_room_mutations(history: History) -> Iterator[Mutation]:
     if any(control_room.list_undisturbed_trips(history, master) for master in history.master_areas):
         yield control_room.check_text_logs, vars(history), "text_logs", [""] * len(history.text_logs)
-        yield control_room.check_trip_pulses, vars(history), "outstation_points", dict.fromkeys(
+        yield points.check_pulse_delivery, vars(history), "outstation_points", dict.fromkeys(
             history.outstation_points, [])
+        yield points.check_pulses, vars(history), "outstation_points", {
+            name: [(point[0] + delay, *point[1:]) for point in received for delay in (0, 1)]
+            for name, received in history.outstation_points.items()}
         if not any(history.clock_events.values()):
-            for check in (control_room.check_text_logs, control_room.check_trip_pulses):
+            for check in (control_room.check_text_logs, points.check_pulses):
                 yield check, vars(history), "trips", []
     for query in history.exports["event_reports"][:1]:
         yield control_room.check_event_reports, query, "stdout", ""
@@ -234,7 +237,10 @@ def generate_control_room_mutations(history: History) -> Iterator[Mutation]:
            for _, area in status.list_area_statuses(history) for item in area["locked_out_breakers"]):
         yield control_room.check_lockouts, vars(history), "trips", []
     if status.list_recovered_statuses(history):
-        yield control_room.check_outstation_states, vars(history), "claim_times", defaultdict(list)
+        yield points.check_authority_points, vars(history), "claim_times", defaultdict(list)
+    for samples in history.metric_samples.values():
+        for sample in samples[:1]:
+            yield metrics.check_trip_counts, sample["values"], metrics.ON_TIME_METRIC, len(history.trips) + 10_000
 
 
 def generate_rollout_mutations(history: History) -> Iterator[Mutation]:

@@ -18,8 +18,8 @@ M_SP_NA_1, M_SP_TB_1 = 1, 30
 SEQUENCE_BIT = 0x80
 ON_BIT, INVALID_BIT = 0x01, 0x80
 
-# The time of receipt, the object address, whether the point is on and valid, and its time tag or None.
-Point = tuple[int, int, bool, int | None]
+# The time of receipt, the object address, whether the point is on or None if it is invalid, and its time tag or None.
+Point = tuple[int, int, bool | None, int | None]
 
 
 def decode_time_tag(data: bytes) -> int:
@@ -35,7 +35,7 @@ def decode_points(asdu: bytes) -> Iterator[Point]:
         if index == 0 or not qualifier & SEQUENCE_BIT:
             address, offset = int.from_bytes(asdu[offset:offset + 3], "little"), offset + 3
         time_tag = decode_time_tag(asdu[offset + 1:offset + 8]) if type_id == M_SP_TB_1 else None
-        yield time.time_ns(), address, asdu[offset] & (ON_BIT | INVALID_BIT) == ON_BIT, time_tag
+        yield time.time_ns(), address, None if asdu[offset] & INVALID_BIT else bool(asdu[offset] & ON_BIT), time_tag
         offset += 8 if type_id == M_SP_TB_1 else 1
 
 

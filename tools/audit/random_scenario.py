@@ -24,8 +24,7 @@ PROFILES: dict[str, list[str]] = {
     "delays": MIXED_FAILURES,
     "networks": [*MIXED_FAILURES, *["cut_network"] * 4],
     "watchdog": [],
-    # The restart of a substation without DC supply would leave it with breakers that fail, unknown to the record.
-    "backup": ["kill_master", "kill_master", "disk", "cut", "impair", "clock", "pause", *["dc_loss", "trip_input"] * 3],
+    "backup": ["kill", "kill", "kill", "disk", "cut", "impair", "clock", "pause", *["dc_loss", "trip_input"] * 3],
     "combined": [*MIXED_FAILURES, "cut_network", "cut_network"],
     "rollouts": ["kill", "kill", "kill", "decision", "disk", "cut", "pause", "cut_network"],
 }
@@ -130,10 +129,13 @@ class ScenarioGenerator:
             self.add_event(at_ms, "clock_drift", target=self.draw_target(), duration_ms=length_ms,
                            drift_ppm=self.choose([-500, -50, 50, 500]))
 
+    def overlaps_event(self, start_ms: float, end_ms: float, actions: tuple[str, ...]) -> bool:
+        """Keeps restarts out of a `dc_loss`: the station would run with breakers that fail, unknown to the record."""
+        return any(event["action"] in actions and event["at_ms"] <= end_ms
+                   and start_ms <= event["at_ms"] + event.get("duration_ms", 0) for event in self.events)
+
     def add_dc_loss(self, at_ms: float, length_ms: int) -> None:
-        """Skips one that overlaps another: the first to end would restart a station whose breakers still fail."""
-        if not any(event["action"] == "dc_loss" and -length_ms <= at_ms - event["at_ms"] <= event["duration_ms"]
-                   for event in self.events):
+        if not self.overlaps_event(at_ms, at_ms + length_ms, ("dc_loss", "restart")):
             name = f"fault{len(self.events)}"
             self.add_event(at_ms, "dc_loss", target=f"terminal:{name}", duration_ms=length_ms)
             self.add_event(at_ms + self.generator.uniform(0, min(length_ms, 800)), "fault", name=name)
@@ -143,14 +145,12 @@ class ScenarioGenerator:
         length_ms = int(min(self.choose([30, 100, 300, 700, 1500, 3000, 5000]) * self.generator.uniform(0.7, 1.3),
                             self.duration_ms - RECOVERY_TIME_MS - 300 - at_ms))
         if kind == "kill":
+            if self.overlaps_event(at_ms + length_ms, at_ms + length_ms, ("dc_loss",)):
+                return
             target = self.draw_target()
             self.add_event(at_ms, "kill", target=target)
             self.add_event(at_ms + length_ms, "restart", target="killed" if target in ("holder", "standby") else target,
                            disk=self.draw_disk())
-        elif kind == "kill_master":
-            target = f"area{self.area}-{self.choose(['primary', 'standby'])}"
-            self.add_event(at_ms, "kill", target=target)
-            self.add_event(at_ms + length_ms, "restart", target=target, disk=self.draw_disk())
         elif kind == "decision":
             self.add_event(at_ms, "kill", target="holder", on="decision", sent_count=self.generator.randint(0, 2),
                            timeout_ms=60)

@@ -73,6 +73,7 @@ def run_clients(operator: Operator, scenario: str) -> dict[str, Any]:
     settings = tomllib.loads(scenario)
     with ThreadPoolExecutor(MAX_CLIENT_COUNT) as pool:
         points = {name: pool.submit(record_points, operator, index) for index, name in enumerate(operator.master_names)}
+        metrics = {name: pool.submit(operator.poll_metrics, name) for name in operator.master_names}
         tasks = [pool.submit(operator.poll_query, "decisions", source) for source in (None, *operator.master_names)]
         tasks += [pool.submit(operator.poll_query, "status"), pool.submit(send_scripted_orders, operator, scenario)]
         has_rollout = bool(find_directives(scenario, "rollout"))
@@ -93,6 +94,7 @@ def run_clients(operator: Operator, scenario: str) -> dict[str, Any]:
     return {"replacement_count": sum(task.result() for task in replacements),
             "shed_counts": {name: task.result() for name, task in shed_counts.items()},
             "outstation_points": {name: task.result() for name, task in points.items()},
+            "metric_samples": {name: task.result() for name, task in metrics.items()},
             "rollout": rollout.result() if rollout else None,
             "watchdog_pause_count": random_clients.watchdog_pause_count}
 

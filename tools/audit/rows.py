@@ -8,16 +8,14 @@ from typing import Any, Iterator
 
 from .clients import Request
 from .formats import MILLISECOND, Window
-from .history import (CHECKPOINT_INTERVAL, DEAD_STATION_STAGE, DEADLINE, EXECUTED, FILTER_MEMORY, WINDOW_LENGTH,
-                      History, parse_window)
+from .history import (CHECKPOINT_INTERVAL, DEAD_STATION_STAGE, DEADLINE, EXECUTED, FILTER_MEMORY, INCOMPLETE_VERDICTS,
+                      WINDOW_LENGTH, History, parse_window)
 from .outcomes import is_proof_lost
 from .safety import is_final_refusal
 from .timeline import NEVER
 from .violations import KeyedViolations, deduplicate_violations
 
 FINAL_OUTCOMES = ("on_time", "late", "inhibited")
-# The substation accepted the command, but did not send every trip signal in time.
-INCOMPLETE_REASONS = ("interrupted", "trip_output_failed")
 
 Row = dict[str, Any]
 
@@ -62,6 +60,15 @@ def is_partial_row(history: History, answer: Request, window: Window) -> bool:
     return bool(answer["source"]) and history.is_moving(window.zone, window.start, window.start)
 
 
+def list_incomplete_executions(history: History, window: Window) -> set[str]:
+    """Returns the substations whose own logs say that they accepted `window`, but sent not every signal in time."""
+    verdicts = defaultdict(set)
+    for entry in history.executions:
+        if entry.window == window:
+            verdicts[history.node_names[entry.substation]].add(entry.verdict)
+    return {name for name, own_verdicts in verdicts.items() if own_verdicts <= set(INCOMPLETE_VERDICTS)}
+
+
 def find_row_errors(history: History, answer: Request, row: Row, executions: dict[Window, set[str]]) -> Iterator[str]:
     """`executions` has the names of the substations whose logs or acknowledgements show an execution."""
     window = parse_window(row)
@@ -78,10 +85,10 @@ def find_row_errors(history: History, answer: Request, row: Row, executions: dic
             yield f"lists an execution at {name} that did not take place"
     if row["outcome"] == "on_time" and (set(row["executed_substations"]) != targets or not 0 <= latency <= DEADLINE):
         yield f"has the latency {row['latency_ms']} ms and the executions {row['executed_substations']}"
-    if (row["outcome"] == "late" and row["reason"] not in INCOMPLETE_REASONS
-            and (names := executions.get(window, set()).intersection(row["missing_substations"]))):
+    if row["outcome"] == "late" and (names := executions.get(window, set()).intersection(row["missing_substations"])
+                                     - list_incomplete_executions(history, window)):
         yield f"names {sorted(names)} as missing, which executed"
-    if row["outcome"] == "late" and row["reason"] not in INCOMPLETE_REASONS and not row["missing_substations"]:
+    if row["outcome"] == "late" and not row["missing_substations"]:
         yield "is late, but names no missing substation"
     if is_final_refusal(row) and (period := find_refused_period(history, window)):
         if any(other.zone == window.zone and abs(other.start - window.start) < 60 * MILLISECOND
@@ -141,7 +148,7 @@ def is_filter_defined(history: History, row: Row, option: str) -> bool:
     """`--zone` also finds a dead-station row, and `--area` reads one area's reports of a zone that two areas run."""
     window = parse_window(row)
     return not (option == "--zone" and window.stage == DEAD_STATION_STAGE
-                or option == "--area" and window.zone in history.new_areas)
+                or option == "--area" and history.is_moving(window.zone, window.start, window.start))
 
 
 def check_filters(history: History) -> Iterator[str]:

@@ -16,6 +16,8 @@ MAX_ORDER_LIST_AGE = 250 * MILLISECOND
 # The time until the next write, the detection time of a stalled disk, and the snapshot and polling intervals.
 ALARM_TIME = 1200 * MILLISECOND
 MAX_DATAGRAM_AGE = 1000 * MILLISECOND
+# A rejected command raises `config_mismatch` at its substation for this time.
+ALARM_HOLD_TIME = 60_000 * MILLISECOND
 RECOVERY_TIME = 2000 * MILLISECOND
 MAX_LINGERING_STATUS_COUNT = 4
 EVENT_ALARMS = {CLOCK_STEP: "clock_fault", DISK_STALL: "disk_stalled", DISK_FULL: "disk_failed"}
@@ -182,18 +184,30 @@ def check_alarms(history: History) -> Iterator[str]:
             yield f"no status shows {expected_alarm} for {name} after {history.format_time(event.time)}"
 
 
+def has_slow_second_route(history: History, name: str) -> bool:
+    """The second network's routes are fixed detours. One that exceeds the deadline does so from the run's start."""
+    return 2 * history.scenario["network"]["delay_ms"][1] * MILLISECOND > DEADLINE and any(
+        alarm["alarm"] == "network_b_failed" and name in alarm["nodes"] for status in history.statuses
+        if status["started_at"] < history.description.started_at + MAX_STATUS_AGE
+        for area in status["areas"] for alarm in area["alarms"])
+
+
+def is_alarm_explained(history: History, status: Request, alarm: str, name: str) -> bool:
+    """Returns whether the node `name` has a cause for `alarm` that is no present failure of the scenario."""
+    if alarm == "network_b_failed":
+        return has_slow_second_route(history, name)
+    if alarm == "config_mismatch":
+        return bool(history.new_areas) and any(
+            entry.verdict == CONFIG_MISMATCH and history.node_names[entry.substation] == name
+            and status["started_at"] - ALARM_HOLD_TIME - MAX_STATUS_AGE < entry.time < status["ended_at"]
+            for entry in history.commands)
+    return alarm in LASTING_ALARMS or (alarm == "watchdog_failed" and history.watchdog_pause_count > 0)
+
+
 def list_symptoms(history: History, status: Request, area: AreaStatus) -> set[str]:
     """Returns what `area` shows only during a failure."""
-    ignored_alarms = LASTING_ALARMS | ({"watchdog_failed"} if history.watchdog_pause_count else set())
-    if 2 * history.scenario["network"]["delay_ms"][1] * MILLISECOND > DEADLINE:
-        # The second network's routes are detours, which can then exceed the deadline without any failure.
-        ignored_alarms |= {"network_b_failed"}
-    if history.new_areas and any(entry.verdict == CONFIG_MISMATCH and entry.time < status["ended_at"]
-                                 for entry in history.commands):
-        # A command that was rejected during the deployment raises it for 60 s.
-        ignored_alarms |= {"config_mismatch"}
-    symptoms = {f"the alarm {alarm['alarm']} for {alarm['nodes'][0]}"
-                for alarm in area["alarms"] if alarm["alarm"] not in ignored_alarms}
+    symptoms = {f"the alarm {alarm['alarm']} for {name}" for alarm in area["alarms"] for name in alarm["nodes"]
+                if not is_alarm_explained(history, status, alarm["alarm"], name)}
     symptoms |= {f"a zone with {zone['reason']} at {zone['substations']}"
                  for zone in area["unprotected_zones"] if zone["reason"] not in INHIBITIONS
                  and not history.is_moving(zone["zone_id"], status["started_at"], status["ended_at"])}
