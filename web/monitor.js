@@ -11,6 +11,18 @@ const OUTCOME_COLORS = {on_time: "good", late: "bad", unconfirmed: "warning", re
 const STEP_COLORS = {last_required_frame: "muted", command_sent: "accent", decision_staged: "secondary", executed: "good"};
 // The health of a zone that an alarm of another name leaves unprotected.
 const ALARM_HEALTHS = {line_misaligned: "misaligned", clock_fault: "bad_clock", datagrams_rejected: "key_mismatch"};
+// Worst first: alarms that mean a missed or wrong trip, then other failures, then orders and warnings.
+const CRITICAL_ALARMS = ["no_holder", "trip_output_failed", "substation_unreachable", "clock_fault", "orders_unknown",
+  "config_mismatch", "invariant_violated", "duplicate_node", "decision_conflict", "invalid_command", "bad_measurement",
+  "line_misaligned", "standing_differential", "small_path_mtu"];
+const MINOR_ALARMS = ["operator_block", "shadow_mode", "disk_low", "clock_offset", "clock_unsynchronized"];
+// The lists of terminals in an area's status.
+const TERMINAL_CONDITIONS = {
+  locked_out_breakers: () => "locked out",
+  failed_trip_inputs: () => "trip input failed",
+  failed_cores: ({core}) => `CT core ${core} failed`,
+  single_core_terminals: () => "one CT core",
+};
 // In ascending priority.
 const ZONE_MARKS = {
   faulted: {label: "listed fault", color: "accent"},
@@ -19,8 +31,8 @@ const ZONE_MARKS = {
 };
 
 const panels = Object.fromEntries(
-  ["connection", "tiles", "map", "areas", "alarms", "zones", "orders", "latency", "history-age", "gaps", "decisions",
-    "history-pages", "timeline"]
+  ["connection", "tiles", "map", "areas", "alarms", "zones", "terminals", "orders", "latency", "history-age", "gaps",
+    "decisions", "history-pages", "timeline"]
     .map((id) => [id, createElement("div", {id})]));
 const shownPanelData = new Map();
 const ageElements = new Map();
@@ -36,7 +48,7 @@ let hoveredRow = null;
 const makeColumn = (label, key, decimalCount) =>
   ({label, decimalCount, getValue: (row) => Array.isArray(row[key]) ? formatList(row[key]) : row[key]});
 const getOutcomeColor = (outcome) => OUTCOME_COLORS[outcome] ?? "muted";
-const collectRows = (areas, key) => areas.flatMap((area) => area[key].map((row) => ({area: area.area, ...row})));
+const collectRows = (areas, key) => areas.flatMap((area) => (area[key] ?? []).map((row) => ({area: area.area, ...row})));
 const findUnknownAreas = (areas) => areas.filter((area) => area.state === "unknown").map((area) => area.area);
 
 function formatList(items, maxCount = 5) {
@@ -139,6 +151,7 @@ function createSummaryTiles(areas) {
       createCountTile("masters not answering", collectRows(areas, "errors").length, "bad"),
     createCountTile("unprotected zones", collectRows(areas, "unprotected_zones").length, "bad"),
     createCountTile("alarms", collectRows(areas, "alarms").length, "warning"),
+    createCountTile("locked-out breakers", collectRows(areas, "locked_out_breakers").length, "warning"),
     createCountTile("unsaved decisions", areas.reduce((sum, area) => sum + (area.unsaved_decisions ?? 0), 0), "warning"),
   ]);
 }
@@ -155,6 +168,8 @@ function createAreaTable(areas) {
     makeColumn("Epoch", "epoch"),
     {label: "Standby", getValue: (area) =>
       area.standby && (area.standby_fit ? createBadge("fit", "good") : createBadge("not fit", "bad"))},
+    {label: "Lease", getValue: ({lease_ms: leaseMs = null, host_loss_on_time: isOnTime}) => leaseMs === null ? null :
+      [createElement("span", {class: "name"}, `${formatNumber(leaseMs, 1)} ms`), " ", isOnTime ? null : createBadge("host loss late", "warning")]},
     {label: "Witnesses", getValue: createWitnessCount},
   ], areas);
 }
@@ -205,18 +220,19 @@ function showMap(areas) {
 function createLatencyChart({decisions, deadline}) {
   const getSeconds = (decision) => (Date.parse(decision.time) - Date.parse(decisions[0].time)) / 1000;
   const maxLatency = 1.2 * deadline;
+  const isDue = (outcome) => outcome !== "cleared_by_main";
   const chart = createChart({xRange: [Math.min(-1, ...decisions.map(getSeconds)), 0], yRange: [0, maxLatency],
     xLabel: "time relative to the newest listed fault, s", yLabel: "latency, ms", height: 200});
   const limit = {label: `${deadline} ms deadline`, color: "bad"};
   chart.addLimit({y: deadline, ...limit});
   for (const decision of decisions) {
     chart.svg.append(createSvg("circle", {class: getOutcomeColor(decision.outcome), fill: "currentColor", r: 4,
-      cx: chart.scaleX(getSeconds(decision)), cy: chart.scaleY(decision.latency_ms ?? maxLatency)},
+      cx: chart.scaleX(getSeconds(decision)), cy: chart.scaleY(decision.latency_ms ?? (isDue(decision.outcome) ? maxLatency : 0))},
     createSvg("title", {}, `${decision.zone}: ${decision.outcome}`)));
   }
   const hasLatency = (outcome) => decisions.some((row) => row.outcome === outcome && row.latency_ms !== null);
   const outcomes = [...new Set(decisions.map((decision) => decision.outcome))].map((outcome) =>
-    ({label: outcome + (hasLatency(outcome) ? "" : " (top edge)"), color: getOutcomeColor(outcome)}));
+    ({label: outcome + (hasLatency(outcome) ? "" : isDue(outcome) ? " (top edge)" : " (bottom edge, no trip due)"), color: getOutcomeColor(outcome)}));
   return [chart.svg, createLegend([...outcomes, limit])];
 }
 
@@ -234,9 +250,9 @@ function createDecisionLink(decision) {
   return link;
 }
 
-function createOutcomeCell({outcome, missing_substations: substations}) {
-  return createElement("span", {}, createBadge(outcome, getOutcomeColor(outcome)),
-    outcome === "refused" && substations.length > 0 ? ` for ${formatList(substations)}` : null);
+function createOutcomeCell({outcome, reason, conflict, missing_substations: substations}) {
+  return createElement("span", {}, createBadge(outcome, getOutcomeColor(outcome)), conflict ? [" ", createBadge("conflict", "bad")] : null,
+    substations.length > 0 ? ` for ${formatList(substations)}` : null, reason ? createElement("span", {class: "muted"}, ` (${reason})`) : null);
 }
 
 /** `oldestId` is that of the last row of a full page. */
@@ -280,7 +296,7 @@ function formatCurrent(currentPu, baseCurrentA) {
 }
 
 /** Shows what the fault rule saw. */
-function createEvidence({frames = [], rule = [], breakers = []}) {
+function createEvidence({frames = [], rule = [], breakers = [], time, frame_time: frameTime}) {
   const createPhaseColumn = (phase) => ({label: `I${phase.toUpperCase()}`, getValue: (frame) => createElement("span", {class: "name"},
     `${formatCurrent(frame[`i${phase}_pu`], frame.base_current_a)} \u2220${frame[`i${phase}_degrees`]}\u00b0`)});
   // The ends of a transformer have different base currents, so its differential stays in per unit.
@@ -289,26 +305,40 @@ function createEvidence({frames = [], rule = [], breakers = []}) {
     ({label, getValue: (row) => formatCurrent(row[key], baseCurrents.size === 1 ? frames[0].base_current_a : null)});
   return createElement("div", {id: "evidence"},
     breakers.length > 0 ? createElement("p", {}, `Breakers: ${breakers.join(", ")}`) : null,
+    frameTime ? createElement("p", {}, `Currents at ${frameTime}, ${Date.parse(frameTime) - Date.parse(time)} ms from the window's start`) : null,
     frames.length > 0 ? createTable([makeColumn("Terminal", "terminal"), makeColumn("Direction", "direction"),
-      ...["a", "b", "c"].map(createPhaseColumn)], frames) : null,
+      ...["a", "b", "c"].map(createPhaseColumn), makeColumn("Since, ms", "since_ms", 0),
+      {label: "Flags", getValue: (frame) => frame.flags?.join(", ")}], frames) : null,
     rule.length > 0 ? createTable([makeColumn("Differential", "element"), createCurrentColumn("Operate", "operate_pu"),
       createCurrentColumn("Threshold", "threshold_pu"), createCurrentColumn("Restraint", "restraint_pu"),
       {label: "", getValue: (row) => row.operates ? createBadge("operates", "bad") : null}], rule) : null);
 }
 
+/** Shows each member of `decision` that `wabp explain` prints, and that has no other position in the panel. */
+function createDecisionFacts(decision) {
+  const shownKeys = ["id", "time", "zone", "outcome", "reason", "missing_substations", "breakers", "frame_time", "frames", "rule",
+    "timeline", "gaps", "checked_from", "checked_until"];
+  const formatValue = (value) => Array.isArray(value) ? value.join(", ") : typeof value === "boolean" ? (value ? "yes" : "no") :
+    typeof value === "number" && !Number.isInteger(value) ? formatNumber(value, 3) : value;
+  return createElement("p", {class: "muted"}, Object.entries(decision)
+    .filter(([key, value]) => !shownKeys.includes(key) && value !== null && value.length !== 0)
+    .map(([key, value]) => `${key.replaceAll("_", " ")}: ${formatValue(value)}`).join("; "));
+}
+
 function createTimeline({decision, isSelected, isLatest}) {
   const lastOffset = Math.max(1, ...decision.timeline.map((step) => step.offset_ms));
-  const createBar = (step) => createElement("div", {class: STEP_COLORS[step.step] ?? "bad", title: step.detail,
-    style: `width: ${150 * Math.max(0, step.offset_ms) / lastOffset}px; margin-top: 5px; border-top: 10px solid`});
+  const createBar = (step) => createElement("div", {class: STEP_COLORS[step.step] ?? "bad",
+    style: `width: ${100 * Math.max(0, step.offset_ms) / lastOffset}px; margin-top: 5px; border-top: 10px solid`});
   return [
     createElement("div", {}, isSelected ? "Selected fault: " : isLatest ? "Latest fault: " : "Earlier fault: ",
       createElement("strong", {}, decision.zone),
       ` at ${decision.time} `,
       createBadge(decision.outcome, getOutcomeColor(decision.outcome)), " ", decision.reason, " ", formatList(decision.missing_substations)),
     createElement("div", {class: "muted"}, `wabp explain ${decision.id}`),
+    createDecisionFacts(decision),
     createEvidence(decision),
     createTable([makeColumn("Node", "node"), makeColumn("Step", "step"), makeColumn("ms", "offset_ms", 3),
-      {label: "From the window's start", getValue: createBar}], decision.timeline),
+      {label: "From the window's start", getValue: createBar}, makeColumn("Detail", "detail")], decision.timeline),
     isSelected ? createElement("p", {}, createButton("Show the newest listed fault", () => selectDecision(null))) : null,
   ];
 }
@@ -339,14 +369,14 @@ const refreshMap = makeExclusive(async ({map_id: mapId = null}) => {
   }
 });
 
-/** An area whose masters do not answer must not look as if it had no rows. */
+/** An area whose masters do not answer must not look as if it had no rows. The rows have no links, so none is held back. */
 function updateAreaPanel(id, areas, rows, labels) {
   const columns = labels.map((label) => makeColumn(label, label.toLowerCase().replace(" ", "_")));
   const unknownAreas = findUnknownAreas(areas);
   updatePanel(id, {rows, unknownAreas}, () => [
     unknownAreas.length > 0 ? createBadge(`unknown for area ${formatList(unknownAreas)}`, "bad") : null,
     rows.length > 0 || unknownAreas.length === 0 ? createTable(columns, rows) : null,
-  ], unknownAreas.length > 0);
+  ], true);
 }
 
 /** Returns what `wabp status` lists as the cause of `alarm`, where that is not the reporting node itself. */
@@ -368,6 +398,11 @@ function listFailedParts(area, alarm) {
   }
 }
 
+/** Returns a lower number for a worse alarm. */
+function getAlarmRank(alarm) {
+  return CRITICAL_ALARMS.includes(alarm) ? CRITICAL_ALARMS.indexOf(alarm) : CRITICAL_ALARMS.length + 1 + MINOR_ALARMS.indexOf(alarm);
+}
+
 function showAreas(areas) {
   updatePanel("tiles", areas, createSummaryTiles);
   updatePanel("areas", areas, createAreaTable, true);
@@ -379,8 +414,16 @@ function showAreas(areas) {
   const errors = collectRows(areas, "errors").map(({area, name, error, running}) =>
     ({area, alarm: running ? "HTTP request refused" : "no HTTP answer", nodes: [name], failed_part: error}));
   const alarms = areas.flatMap((area) => area.alarms.map((row) => ({area: area.area, ...row, failed_part: listFailedParts(area, row.alarm)})));
-  updateAreaPanel("alarms", areas, [...errors, ...alarms], ["Area", "Alarm", "Nodes", "Failed part"]);
-  updateAreaPanel("zones", areas, collectRows(areas, "unprotected_zones"), ["Zone", "Health", "Inhibition", "Substations"]);
+  // A master without an answer ranks first among the other failures.
+  const sortedAlarms = [...errors, ...alarms].sort((first, second) => getAlarmRank(first.alarm) - getAlarmRank(second.alarm));
+  updateAreaPanel("alarms", areas, sortedAlarms, ["Area", "Alarm", "Nodes", "Failed part"]);
+  const zones = collectRows(areas, "unprotected_zones").map((row) => ({...row,
+    inhibition: [...new Set([row.inhibition, row.blocked && "operator_block", row.shadow && "shadow_mode"].filter(Boolean))]}));
+  zones.sort((first, second) => (first.health === "healthy") - (second.health === "healthy"));
+  updateAreaPanel("zones", areas, zones, ["Zone", "Health", "Inhibition", "Substations"]);
+  const terminals = Object.entries(TERMINAL_CONDITIONS).flatMap(([key, describeCondition]) =>
+    collectRows(areas, key).map((row) => ({...row, condition: describeCondition(row)})));
+  updateAreaPanel("terminals", areas, terminals, ["Area", "Terminal", "Zone", "Condition"]);
   updateAreaPanel("orders", areas, collectRows(areas, "active_orders"), ["Area", "Action", "Scope", "Target", "Operator", "Reason"]);
 }
 
@@ -395,7 +438,8 @@ function describeStaleness(feed) {
 
 function describeSilence(areas) {
   const refusal = collectRows(areas, "errors").find((row) => row.running);
-  return refusal ? `${refusal.name} refuses the request: ${refusal.error}` : "No master answers";
+  return refusal ? `${refusal.name} refuses the request: ${refusal.error}` :
+    areas.some((area) => typeof area.epoch === "number") ? "This master cannot tell whether its peer protects the area" : "No master answers";
 }
 
 function createConnectionStatus({staleness, time, reloadError}) {
@@ -414,7 +458,7 @@ function renderPage() {
     time: areaFeed.answer?.time,
     reloadError: areaFeed.answer?.reload_error}, createConnectionStatus);
   updatePanel("history-age", describeStaleness(historyFeed) ??
-    (unknownAreas.length > 0 ? `Recent faults of area ${formatList(unknownAreas)} may be missing: no master answers` : null),
+    (unknownAreas.length > 0 ? `Recent faults of area ${formatList(unknownAreas)} may be missing: its state is unknown` : null),
   (staleness) => staleness && createBadge(staleness, "bad"));
   if (areaFeed.answer === null) {
     return;
@@ -441,12 +485,13 @@ function createLayout() {
     createSection(title, createElement("div", {style: `max-height: ${maxHeight}px; overflow-y: auto`}, panel));
   return createElement("main", {}, panels.tiles,
     createColumns(createSection("Grid", panels.map), createElement("div", {style: "display: grid"},
-      createScrollingSection("Authority", panels.areas, 520), createScrollingSection("Alarms", panels.alarms, 150),
+      createScrollingSection("Authority", panels.areas, 520), createScrollingSection("Alarms", panels.alarms, 260),
       createScrollingSection("Unprotected zones", panels.zones, 150))),
     createSection("Latency from the last required frame", panels.latency),
     createColumns(createScrollingSection("Latest decisions", [panels["history-age"], panels.gaps, panels["history-pages"], panels.decisions], 280),
       createSection("Timeline", panels.timeline)),
-    createScrollingSection("Orders in force", panels.orders, 200));
+    createColumns(createScrollingSection("Lockouts and instruments", panels.terminals, 200),
+      createScrollingSection("Orders in force", panels.orders, 200)));
 }
 
 document.body.append(createElement("h1", {}, "Wide-area backup protection"), panels.connection, createLayout());

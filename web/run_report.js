@@ -71,14 +71,17 @@ function createTimelineSection(report) {
   for (const handover of report.handovers) {
     chart.addLimit({x: handover.at_ms / 1000, label: `handover to ${handover.master}`, color: "accent"});
   }
+  const getEdgeLatency = (outcome) => outcome === "cleared_by_main" ? 0 : maxLatency;
   for (const fault of report.faults) {
     chart.svg.append(createSvg("circle",
       {class: OUTCOME_COLORS[fault.outcome], fill: "currentColor", r: report.faults.length > 500 ? 1.5 : 4,
-        cx: chart.scaleX(fault.at_ms / 1000), cy: chart.scaleY(fault.outcome === "on_time" ? fault.latency_ms : maxLatency)},
+        cx: chart.scaleX(fault.at_ms / 1000),
+        cy: chart.scaleY(fault.outcome === "on_time" ? fault.latency_ms : getEdgeLatency(fault.outcome))},
       createSvg("title", {}, `${fault.element}: ${formatName(fault.outcome)}`)));
   }
   const outcomes = Object.entries(OUTCOME_COLORS).filter(([outcome]) => report.summary[outcome] > 0).map(
-    ([outcome, color]) => ({label: formatName(outcome) + (outcome === "on_time" ? "" : " (top edge)"), color}));
+    ([outcome, color]) => ({label: formatName(outcome) +
+      (outcome === "on_time" ? "" : getEdgeLatency(outcome) > 0 ? " (top edge)" : " (bottom edge, no trip due)"), color}));
   return createSection("Latency of each fault", chart.svg,
     createLegend([...outcomes, deadline, {label: "handover", color: "accent"}]));
 }
