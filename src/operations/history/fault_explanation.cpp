@@ -38,14 +38,18 @@ OrderedJson describe_record(const AreaCatalog& catalog, const TerminalRecord& re
   return description;
 }
 
-OrderedJson describe_rule(const ZoneSettings& settings, const Evidence& evidence) {
+auto compute_evidence_differential(const ZoneSettings& settings, const Evidence& evidence) {
   std::vector<const TerminalRecord*> records;
   for (const TaggedRecord& tagged : evidence.records) {
     records.push_back(&tagged.record);
   }
+  return compute_differential(settings, records);
+}
+
+OrderedJson describe_rule(const ZoneSettings& settings, const Evidence& evidence) {
   const auto to_per_unit = [](std::int64_t milli_pu) { return static_cast<double>(milli_pu) / 1000; };
   OrderedJson elements = OrderedJson::array();
-  for (const DifferentialValues& values : compute_differential(settings, records)) {
+  for (const DifferentialValues& values : compute_evidence_differential(settings, evidence)) {
     elements.push_back({{"element", get_name(values.element)},
                         {"operate_pu", to_per_unit(values.operate_milli_pu)},
                         {"restraint_pu", to_per_unit(values.restraint_milli_pu)},
@@ -74,30 +78,66 @@ void add_evidence(const FaultHistory& fault, const std::vector<Entry>& entries, 
   }
 }
 
-/// Returns the records of the first traced tick with the most picked-up terminals, and among those the most terminals.
-Evidence select_traced_evidence(const FaultHistory& fault, const ZoneConfig& zone) {
+/// The traced records of one tick, and what ranks it.
+struct TracedTick {
+  Evidence evidence;
+  bool is_picked_up = false;
+  double largest_current_pu = 0;
+  /// Of the operating elements; 0 if none operates, or a terminal is missing.
+  std::int64_t largest_operate_milli_pu = 0;
+};
+
+std::map<Tick, TracedTick> collect_traced_ticks(const FaultHistory& fault, const ZoneConfig& zone) {
   std::map<TerminalId, Trace> traces = collect_traces(fault);
-  std::map<Tick, std::pair<int, int>> ranks;
-  for (const auto& [terminal, trace] : traces) {
-    for (const auto& [tick, sample] : trace) {
-      ranks[tick].first += TerminalRecord{terminal, sample.direction, sample.flags}.is_picked_up() ? 1 : 0;
-      ++ranks[tick].second;
+  std::map<Tick, TracedTick> ticks;
+  for (const ZoneTerminal& member : zone.terminals) {
+    for (const auto& [tick, sample] : traces[member.terminal]) {
+      const TerminalRecord record{.terminal = member.terminal,
+                                  .direction = sample.direction,
+                                  .flags = sample.flags,
+                                  .currents = sample.currents};
+      TracedTick& traced = ticks[tick];
+      traced.evidence.tick = tick;
+      traced.evidence.records.push_back({record});
+      traced.is_picked_up |= record.is_picked_up();
+      for (std::size_t phase = 0; phase < kPhaseCount; ++phase) {
+        traced.largest_current_pu =
+            std::max(traced.largest_current_pu, get_phase_current(record.currents, phase).magnitude_pu);
+      }
     }
   }
-  if (ranks.empty()) {
+  for (auto& [tick, traced] : ticks) {
+    if (traced.evidence.records.size() == zone.terminals.size()) {
+      for (const DifferentialValues& values : compute_evidence_differential(zone.settings, traced.evidence)) {
+        if (values.operate_milli_pu > values.threshold_milli_pu) {
+          traced.largest_operate_milli_pu = std::max(traced.largest_operate_milli_pu, values.operate_milli_pu);
+        }
+      }
+    }
+  }
+  return ticks;
+}
+
+/// Returns the records of the fault's strongest traced tick. Among the picked-up ticks whose current is near the
+/// largest, it prefers the most terminals, and then the largest differential, since load can exceed a fault's current.
+Evidence select_traced_evidence(const FaultHistory& fault, const ZoneConfig& zone) {
+  constexpr double kMinCurrentShare = 0.8;
+  const std::map<Tick, TracedTick> ticks = collect_traced_ticks(fault, zone);
+  if (ticks.empty()) {
     return {};
   }
-  Evidence evidence{.tick = std::ranges::max_element(ranks, {}, [](const auto& rank) { return rank.second; })->first};
-  for (const ZoneTerminal& member : zone.terminals) {
-    if (const Trace& trace = traces[member.terminal]; trace.contains(evidence.tick)) {
-      const TraceSample& sample = trace.at(evidence.tick);
-      evidence.records.push_back({{.terminal = member.terminal,
-                                   .direction = sample.direction,
-                                   .flags = sample.flags,
-                                   .currents = sample.currents}});
-    }
-  }
-  return evidence;
+  const auto select_tick = [&](const auto& get_rank) -> const TracedTick& {
+    return std::ranges::max_element(ticks, {}, [&](const auto& item) { return get_rank(item.second); })->second;
+  };
+  const auto rank_by_current = [](const TracedTick& tick) {
+    return std::pair(tick.is_picked_up, tick.largest_current_pu);
+  };
+  const double min_current_pu = kMinCurrentShare * select_tick(rank_by_current).largest_current_pu;
+  const auto rank_by_evidence = [&](const TracedTick& tick) {
+    return std::tuple(tick.is_picked_up, tick.largest_current_pu >= min_current_pu, tick.evidence.records.size(),
+                      tick.largest_operate_milli_pu, tick.largest_current_pu);
+  };
+  return select_tick(rank_by_evidence).evidence;
 }
 
 /// A refusal is logged without evidence, so its frames come from the traces, which omit `since`.

@@ -1,8 +1,8 @@
 #include <fmt/core.h>
+#include <gtest/gtest.h>
 
 #include "node/area_harness/area_harness.hpp"
 #include "operations/history/decision_record.hpp"
-#include "support/expected_failure.hpp"
 
 namespace wabp {
 namespace {
@@ -49,11 +49,16 @@ TEST(ExplainedCurrent, ClearedOrRefusedFaultShowsItsFaultCurrent) {
   for (const auto& [outcome, explanation] : {std::pair("cleared_by_main", explain_delayed_fault("local_clear_ms = 50")),
                                              std::pair("refused", explain_delayed_fault("", true))}) {
     EXPECT_EQ(explanation["outcome"], outcome);
-    EXPECT_THAT(get_largest_current_pu(explanation) / fault_pu,
-                has_known_bug("an explanation shows the first tick of a pickup", testing::Gt(0.4),
-                              testing::AllOf(testing::Gt(0), testing::Lt(0.25))))
-        << outcome;
+    EXPECT_GT(get_largest_current_pu(explanation) / fault_pu, 0.4) << outcome;
+    EXPECT_GT(explanation["frame_time"], explanation["time"]) << outcome;
   }
+}
+
+TEST(ExplainedCurrent, ClearedFaultShowsTheOperatingElementsAndTheCurrentOfItsTrip) {
+  const OrderedJson cleared = explain_delayed_fault("local_clear_ms = 50");
+  EXPECT_NEAR(get_largest_current_pu(cleared) / get_largest_current_pu(explain_delayed_fault("")), 1, 0.2);
+  EXPECT_EQ(cleared["frames"].size(), 2);
+  EXPECT_EQ(cleared["rule"].at(0)["operates"], true);
 }
 
 }  // namespace
