@@ -150,6 +150,8 @@ struct ZoneConfig {
   std::optional<std::vector<ZonePredecessor>> predecessors;
   /// Of `breakers`. A predecessor's block binds its breaker too.
   std::optional<std::vector<BreakerPredecessor>> breaker_predecessors;
+  /// Replaces `id` in the IEC 60870-5-104 addresses, which a zone with a new id keeps from its namesake.
+  std::optional<std::uint32_t> point_id;
 
   std::span<const ZonePredecessor> get_predecessors() const {
     return predecessors ? std::span(*predecessors) : std::span<const ZonePredecessor>();
@@ -165,7 +167,7 @@ struct ZoneConfig {
 BOOST_DESCRIBE_STRUCT(ZoneConfig, (),
                       (id, name, kind, area, terminals, breakers, settings, alternate_settings, former_areas, plant_tag,
                        ownership_id, has_gained_breaker, ends, far_breakers, terminal_names, busbar_breakers,
-                       is_junction_feeder, dead_station, generation, predecessors, breaker_predecessors))
+                       is_junction_feeder, dead_station, generation, predecessors, breaker_predecessors, point_id))
 
 struct TimingSettings {
   /// From the last required frame to the last instant at which a command may execute.

@@ -116,6 +116,17 @@ struct AuditReceipt {
   std::uint64_t copy_id = 0;
 };
 
-using ControlMessage = std::variant<OrderSync, TripTest, TripTestResult, OrderQuery, AuditCopy, AuditReceipt>;
+/// Periodic, from each master to its peer: what a command for each zone would meet, as far as the sender's own frames
+/// and the verdicts that it hears show. It affects only the status.
+struct ZoneHealthReport {
+  static constexpr std::uint8_t kTypeCode = 120;
+  /// Of the ids of MasterConfig::zones, in whose order the pages and their `verdicts` are.
+  std::uint64_t zone_list_digest = 0;
+  std::uint16_t page_index = 0;
+  StaticVector<Verdict, 256> verdicts;
+};
+
+using ControlMessage =
+    std::variant<OrderSync, TripTest, TripTestResult, OrderQuery, AuditCopy, AuditReceipt, ZoneHealthReport>;
 
 }  // namespace wabp

@@ -151,6 +151,20 @@ void DryRunSender::on_result(std::size_t link_index, const std::optional<DryRunR
   }
 }
 
+DryRunVerdict DryRunSender::get_zone_verdict(std::size_t zone_index, Timestamp now) const {
+  DryRunVerdict worst{Verdict::executed};
+  for (const NodeId substation : get_substations(config_.zones[zone_index].breakers)) {
+    const std::vector<TargetZone>& zones = targets_[*links_.find_index(substation)].zones;
+    const DryRunVerdict verdict =
+        std::ranges::lower_bound(zones, zone_index, {}, &TargetZone::zone_index)->get_verdict(kDryRunLifetime, now);
+    if (!verdict.is_healthy()) {
+      return verdict;
+    }
+    worst = verdict.verdict == Verdict::executed ? worst : verdict;
+  }
+  return worst;
+}
+
 void DryRunSender::fill_status(MasterStatus& status) const {
   status.breaker_verdicts.assign(config_.zones.size(), {});
   for (std::size_t link_index = 0; link_index < targets_.size(); ++link_index) {

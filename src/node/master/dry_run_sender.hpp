@@ -17,6 +17,8 @@ class DryRunSender {
   void on_result(std::size_t link_index, const std::optional<DryRunResult>& result, const Envelope& envelope);
   /// Measures the path on which the peer forwards evidence.
   void on_peer_datagram(const Envelope& envelope) { peer_envelope_ = envelope; }
+  /// Returns the worst verdict of the substations with a breaker of the zone at `zone_index` of MasterConfig::zones.
+  DryRunVerdict get_zone_verdict(std::size_t zone_index, Timestamp now) const;
   /// Sets MasterStatus::breaker_verdicts.
   void fill_status(MasterStatus& status) const;
 

@@ -35,7 +35,7 @@ Master::Master(const MasterConfig& config, const KeyRing& keys, Transport& trans
       detours_(peer_, endpoint_, authority_),
       links_(config, endpoint_, clock_monitor_),
       orders_(config, links_, endpoint_, detours_, log, start.time),
-      refusals_(config, links_, endpoint_, log, start),
+      refusals_(config, links_, notice_sender_, log, start),
       coverage_(config, links_, log),
       frame_scheduler_(config.area.substations.size() + config.area.tie_substations.size(), *this),
       engine_(config, start.time, *this, refusals_),
@@ -208,8 +208,12 @@ void Master::dispatch_peer_messages(ByteSpan datagram, const Envelope& envelope)
     dispatcher_.on_acknowledgement(acknowledgement);
     return true;
   };
+  const auto on_health_report = [&](const ZoneHealthReport& report) {
+    zone_health_.on_report(envelope, report);
+    return true;
+  };
   endpoint_.dispatch_messages(datagram,
-                              Overloaded{on_evidence, on_notice, on_forwarded_acknowledgement,
+                              Overloaded{on_evidence, on_notice, on_forwarded_acknowledgement, on_health_report,
                                          [&](const RelayRequest& request) { return on_relay_request(peer_, request); },
                                          [&](const auto& message) { return on_common_message(envelope, message); }});
 }
@@ -354,6 +358,7 @@ void Master::on_timer(const ClockReading& clock, Timestamp drained_until) {
                      clock_monitor_.is_approximately_right(), authority_);
   gap_detector_.on_timer(now_, drained_until);
   send_heartbeats(clock.monotonic, evaluated_until);
+  zone_health_.on_timer(clock);
   trace_recorder_.on_timer(evaluated_until);
   process_log();
   orders_.on_timer(now_);
@@ -453,6 +458,7 @@ void Master::fill_status(MasterStatus& status) const {
   status.refusal_count = refusals_.get_refusal_count();
   links_.fill_status(status.substations, now_);
   dry_runs_.fill_status(status);
+  zone_health_.fill_status(status);
   status.zones.resize(config_.zones.size());
   for (std::size_t index = 0; index < status.zones.size(); ++index) {
     status.zones[index] = engine_.get_zone_impairment(index, now_);

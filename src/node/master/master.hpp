@@ -13,6 +13,7 @@
 #include "node/master/refusal_coordinator.hpp"
 #include "node/master/substation_links.hpp"
 #include "node/master/trace_recorder.hpp"
+#include "node/master/zone_health_exchange.hpp"
 
 namespace wabp {
 
@@ -88,6 +89,7 @@ class Master final : public Node, private DecisionListener, private FrameEvaluat
   RelaySender detours_;
   SubstationLinks links_;
   OrderReplicator orders_;
+  HealthReportSender notice_sender_{endpoint_};
   RefusalCoordinator refusals_;
   CoverageRecorder coverage_;
   GapDetector gap_detector_{config_.zones, endpoint_};
@@ -100,6 +102,7 @@ class Master final : public Node, private DecisionListener, private FrameEvaluat
   CommandDispatcher dispatcher_;
   OrderDispatcher order_dispatcher_;
   DryRunSender dry_runs_{config_, endpoint_, authority_, links_, engine_, blocks_, orders_, detours_, clock_monitor_};
+  ZoneHealthExchange zone_health_{config_, notice_sender_, links_, engine_, dry_runs_};
   DeadStationStage dead_stations_{config_, links_, endpoint_, *this};
 
   Timestamp now_;

@@ -86,8 +86,12 @@ struct MasterStatus {
   std::vector<std::optional<ZoneImpairment>> zones;
   /// In the same order, the verdict of each substation with a breaker of the zone on the holder's dry runs.
   std::vector<StaticVector<std::pair<NodeId, DryRunVerdict>, kMaxTargetSubstations>> breaker_verdicts;
+  /// In the same order, the peer's recent ZoneHealthReport on each zone. Without one, the verdict is not healthy.
+  std::vector<DryRunVerdict> peer_verdicts;
   /// The master's orders have changed since the oldest of those verdicts may have been reached.
   bool has_recent_order = false;
+  /// Alarm::shadow_mode is also raised for a single zone.
+  bool is_area_in_shadow_mode = false;
   /// The `block` and `shadow_on` orders in force.
   std::vector<OperatorOrder> active_orders;
   /// As in OrderState.

@@ -265,6 +265,7 @@ bool OrderReplicator::is_isolated(const MasterStatus& status) const {
 void OrderReplicator::add_status(MasterStatus& status) const {
   const OrderTable& table = replica_.table;
   table.raise_alarms(status.alarms);
+  status.is_area_in_shadow_mode = table.is_shadow_mode();
   replica_.raise_rollout_alarms(status.alarms);
   table.fill_orders(status.settings, [](const OperatorOrder&) { return true; });
   table.fill_orders(status.active_orders, [&](const OperatorOrder& order) {

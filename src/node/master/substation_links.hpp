@@ -52,6 +52,7 @@ class SubstationLinks {
   bool is_holder_unheard() const;
   /// Returns whether a substation with a recent heartbeat has another command deadline or window length.
   bool has_deadline_mismatch() const;
+  bool has_small_path_mtu(NodeId substation) const { return links_[indices_.at(substation)].has_small_path_mtu; }
   bool has_alternate_settings(NodeId substation) const {
     return links_[indices_.at(substation)].has_alternate_settings;
   }

@@ -17,10 +17,12 @@ const OrderedJson* find_status(const Statuses& statuses, const std::string& name
   return found == statuses.end() ? nullptr : &*found;
 }
 
-bool knows_orders(const OrderedJson& status) {
-  const OrderedJson& alarms = status.at("alarms");
-  return std::count(alarms.begin(), alarms.end(), OrderedJson(get_name(Alarm::orders_unknown))) == 0;
+bool has_alarm(const OrderedJson& node, Alarm alarm) {
+  const OrderedJson& alarms = node.at("alarms");
+  return std::count(alarms.begin(), alarms.end(), OrderedJson(get_name(alarm))) > 0;
 }
+
+bool knows_orders(const OrderedJson& status) { return !has_alarm(status, Alarm::orders_unknown); }
 
 void add_authority(const AreaCatalog& catalog, const Statuses& statuses, OrderedJson& summary) {
   const OrderedJson& best = statuses.front();
@@ -108,6 +110,8 @@ std::map<ZoneId, OrderedJson> index_unprotected_zones(const OrderedJson& status)
     const bool is_inhibition = alarm == Alarm::operator_block || alarm == Alarm::shadow_mode;
     zone.emplace("health", is_inhibition ? OrderedJson("unknown") : zone["reason"]);
     zone.emplace("inhibition", is_inhibition ? zone["reason"] : OrderedJson());
+    zone.emplace("blocked", zone["inhibition"] == get_name(Alarm::operator_block));
+    zone.emplace("shadow", zone["inhibition"] == get_name(Alarm::shadow_mode));
     zones.emplace(zone.at("zone_id"), zone);
   }
   return zones;
@@ -120,11 +124,8 @@ OrderedJson merge_unprotected_zones(const Statuses& statuses) {
   const auto running_zones = statuses.back().value("zone_ids", std::set<ZoneId>());
   OrderedJson zones = OrderedJson::array();
   for (auto& [id, zone] : index_unprotected_zones(statuses.front())) {
-    const std::string health = zone["health"];
-    const bool is_path_failure = health == get_name(RefusalReason::missing_frames) || health == kNoTimelyPath ||
-                                 health == get_name(Alarm::small_path_mtu);
     const auto other = other_zones.find(id);
-    if (is_path_failure && (running_zones.empty() || running_zones.contains(id)) &&
+    if (is_path_failure(zone["health"].get<std::string>()) && (running_zones.empty() || running_zones.contains(id)) &&
         (other == other_zones.end() || other->second.at("health") == kHealthy)) {
       zone.update({{"health", kHealthy}, {"substations", OrderedJson::array()}});
       if (zone["inhibition"].is_null() && other != other_zones.end()) {
@@ -160,10 +161,24 @@ void list_zones_without_holder(const AreaCatalog& catalog, OrderedJson& summary)
   for (const ZoneConfig& zone : catalog.get_master().zones) {
     OrderedJson row = describe_unprotected_zone(catalog, {&zone, get_name(RefusalReason::no_holder)});
     if (const auto listed = listed_zones.find(zone.id); listed != listed_zones.end()) {
-      row["inhibition"] = listed->second.at("inhibition");
+      for (const char* key : {"inhibition", "blocked", "shadow"}) {
+        row[key] = listed->second.at(key);
+      }
     }
     summary["unprotected_zones"].push_back(row);
   }
+}
+
+/// A master that is cut off, distrusts its clock or has just resumed does not see that its peer holds authority. It
+/// knows that there is no holder only if most of the area's substations tell it so.
+bool is_vacancy_confirmed(const AreaCatalog& catalog, const OrderedJson& status) {
+  // The tie substations follow the area's own.
+  const OrderedJson& links = status.at("substations");
+  const auto own_count = std::min(std::ssize(catalog.get_area().substations), std::ssize(links));
+  const auto reports_no_holder = [](const OrderedJson& link) {
+    return link.at("reachable").get<bool>() && has_alarm(link, Alarm::no_holder);
+  };
+  return 2 * std::count_if(links.begin(), links.begin() + own_count, reports_no_holder) > own_count;
 }
 
 /// With `ignores_inhibitions`, returns the state that the area would have without blocks and shadow mode.
@@ -231,8 +246,11 @@ OrderedJson summarize_area(const AreaCatalog& catalog, const std::vector<Ordered
   auto& zones = summary["unprotected_zones"].get_ref<OrderedJson::array_t&>();
   const auto is_unhealthy = [](const OrderedJson& zone) { return zone.at("health") != kHealthy; };
   summary["unhealthy_zone_count"] = std::stable_partition(zones.begin(), zones.end(), is_unhealthy) - zones.begin();
-  summary["state"] = classify_area(summary, false);
-  summary["health"] = classify_area(summary, true);
+  // A peer that was asked and did not answer counts as down.
+  if (!summary["holder"].is_null() || masters.size() > 1 || is_vacancy_confirmed(catalog, statuses.front())) {
+    summary["state"] = classify_area(summary, false);
+    summary["health"] = classify_area(summary, true);
+  }
   return summary;
 }
 

@@ -12,6 +12,21 @@ namespace {
 constexpr Duration kMaxStatusAge = 1s;
 /// A sample can fall between the two holders of a handover, which must not toggle every zone.
 constexpr Duration kHandoverTolerance = kStatusInterval * 3 / 2;
+/// After a longer time between two samples, the master's timeouts may have expired only because it did not run.
+constexpr Duration kMaxSampleInterval = kStatusInterval * 7 / 4;
+
+/// Makes each point invalid whose value in `update` differs from that in `previous_addresses`, unless it says whether
+/// this master is the holder.
+void invalidate_changes(const std::vector<PointAddress>& previous_addresses, PointUpdate& update) {
+  std::vector<PointAddress> changed_addresses;
+  std::ranges::set_symmetric_difference(previous_addresses, *update.on_addresses,
+                                        std::back_inserter(changed_addresses));
+  std::erase(changed_addresses, get_address(AreaSignal::this_master_is_holder));
+  std::erase_if(*update.on_addresses,
+                [&](PointAddress address) { return std::ranges::binary_search(changed_addresses, address); });
+  std::ranges::copy(changed_addresses, std::back_inserter(update.unknown_addresses));
+  std::ranges::sort(update.unknown_addresses);
+}
 
 }  // namespace
 
@@ -37,8 +52,12 @@ void EventPublisher::update_state(const MasterStatus& status, Duration now) {
   const OrderedJson summary = summarize_area(catalog_, std::vector(1, make_status_json(catalog_, status)));
   holder_seen_at_ = summary["holder"].is_null() ? holder_seen_at_ : now;
   if (!summary["holder"].is_null() || now - holder_seen_at_ > kHandoverTolerance) {
-    update_.on_addresses = list_on_addresses(catalog_, status, summary);
-    update_.unknown_addresses = list_unknown_addresses(catalog_, status);
+    sampled_addresses_ = list_on_addresses(catalog_, status, summary);
+    update_.on_addresses = sampled_addresses_;
+    update_.unknown_addresses = list_unknown_addresses(catalog_, status, summary);
+    if (addresses_before_pause_) {
+      invalidate_changes(*addresses_before_pause_, update_);
+    }
   }
 }
 
@@ -54,7 +73,8 @@ bool EventPublisher::detect_event_loss(const LogStatus& log) {
 }
 
 void EventPublisher::publish_events(const MasterStatus& status, Duration now) {
-  if (std::exchange(status_time_, status.time) != status.time) {
+  if (const Duration interval = status.time - std::exchange(status_time_, status.time); interval != Duration{}) {
+    addresses_before_pause_ = std::chrono::abs(interval) > kMaxSampleInterval ? sampled_addresses_ : std::nullopt;
     sampled_at_ = now;
     // The clock may have been ahead at the start.
     feed_.correct_start_time(status.time - status.clock_error - (now - started_at_));
@@ -71,9 +91,12 @@ void EventPublisher::publish_events(const MasterStatus& status, Duration now) {
     update_.pulses.emplace_back(get_address(AreaSignal::events_lost), update_.time_tag.time);
   }
   for (const FaultEvent& fault : faults) {
-    if (const std::optional<PointAddress> address = find_pulse_address(fault);
-        address && catalog_.find_zone(fault.window.zone) != nullptr) {
-      update_.pulses.emplace_back(*address, fault.window.start);
+    const ZoneConfig* zone = catalog_.find_zone(fault.window.zone);
+    if (zone == nullptr) {
+      continue;
+    }
+    for (const PointAddress address : list_pulse_addresses(*zone, fault)) {
+      update_.pulses.emplace_back(address, fault.window.start);
     }
   }
   outstation_->apply_update(update_);

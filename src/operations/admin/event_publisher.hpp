@@ -34,6 +34,9 @@ class EventPublisher {
   Duration holder_seen_at_;
   Timestamp status_time_;
   PointUpdate update_;
+  /// The points that were on in the latest sample and, if that is the first after a pause, in the one before it.
+  std::optional<std::vector<PointAddress>> sampled_addresses_;
+  std::optional<std::vector<PointAddress>> addresses_before_pause_;
   bool has_served_state_ = false;
   std::atomic<std::uint64_t> substation_refusal_count_ = 0;
 };

@@ -103,50 +103,80 @@ std::string_view get_failure_name(DryRunVerdict failure) {
   }
 }
 
-std::optional<Alarm> find_inhibition(const ZoneConfig& zone, std::size_t zone_index, const MasterStatus& status,
-                                     const std::vector<OperatorOrder>& orders) {
-  const std::optional<Alarm> inhibition = get_zone_value(status.zone_ownerships, zone_index).inhibition;
-  if (inhibition && inhibition != Alarm::shadow_mode) {
-    return inhibition;
+/// Returns a row with the inhibitions that the master's own orders give `zone`.
+UnprotectedZone find_inhibitions(const ZoneConfig& zone, std::size_t zone_index, const MasterStatus& status,
+                                 const std::vector<OperatorOrder>& orders) {
+  UnprotectedZone row{.zone = &zone,
+                      .inhibition = get_zone_value(status.zone_ownerships, zone_index).inhibition,
+                      .is_blocked = is_blocked(zone, orders)};
+  const bool awaits_rollout = row.inhibition && row.inhibition != Alarm::shadow_mode;
+  const auto is_own_shadow_order = [&](const OperatorOrder& order) {
+    return order.action == OrderAction::shadow_on && order.scope == OrderScope::zone && covers_zone(order, zone);
+  };
+  row.is_in_shadow_mode = status.is_area_in_shadow_mode || row.inhibition == Alarm::shadow_mode ||
+                          (awaits_rollout && std::ranges::any_of(status.active_orders, is_own_shadow_order));
+  if (!awaits_rollout && (row.is_blocked || row.is_in_shadow_mode)) {
+    row.inhibition = row.is_blocked ? Alarm::operator_block : Alarm::shadow_mode;
   }
-  if (is_blocked(zone, orders)) {
-    return Alarm::operator_block;
-  }
-  return status.alarms.contains(Alarm::shadow_mode) ? Alarm::shadow_mode : inhibition;
+  return row;
 }
 
-/// Completes `row`, which has its zone and the master's own inhibition, with the first failure on the way of a trip.
-void assess_zone(UnprotectedZone& row, std::size_t zone_index, const MasterStatus& status,
-                 const std::set<NodeId>& small_mtu_substations) {
-  const auto set_failure = [&](std::string_view name, const SubstationSet& substations) {
-    if (row.health == kHealthy) {
-      row.health = name;
-      row.substations = substations;
-    }
-  };
-  if (const std::optional<ZoneImpairment>& impairment = status.zones[zone_index]) {
-    set_failure(get_name(impairment->reason), impairment->substations);
+void set_failure(UnprotectedZone& row, std::string_view name, const SubstationSet& substations) {
+  if (row.health == kHealthy) {
+    row.health = name;
+    row.substations = substations;
   }
-  const bool is_inhibited_by_master = row.inhibition.has_value();
-  for (const auto& [substation, verdict] : get_zone_value(status.breaker_verdicts, zone_index)) {
-    // A lasting block that the master lacks is one that the substation cannot verify the end of, or the master the
-    // start.
-    const bool is_lasting_block = verdict.verdict == Verdict::blocked && !status.has_recent_order;
-    if (!verdict.is_healthy() || (is_lasting_block && !is_inhibited_by_master)) {
-      set_failure(get_failure_name(verdict), {substation});
-    } else if (is_inhibited(verdict.verdict) && !row.inhibition) {
-      row.inhibition = verdict.verdict == Verdict::shadow ? Alarm::shadow_mode : Alarm::operator_block;
-      set_failure(kHealthy, {substation});
+}
+
+/// Adds the `verdict` of `substations` to `row`. `own_row` is the result of find_inhibitions().
+void add_verdict(UnprotectedZone& row, const UnprotectedZone& own_row, DryRunVerdict verdict,
+                 const SubstationSet& substations, const MasterStatus& status) {
+  // A lasting block that the master lacks is one that the substation cannot verify the end of, or the master the start.
+  const bool is_lasting_block = verdict.verdict == Verdict::blocked && !status.has_recent_order;
+  if (!verdict.is_healthy() || (is_lasting_block && !own_row.inhibition)) {
+    set_failure(row, get_failure_name(verdict), substations);
+  } else if (is_inhibited(verdict.verdict)) {
+    const bool is_shadow = verdict.verdict == Verdict::shadow;
+    if (!row.inhibition) {
+      row.inhibition = is_shadow ? Alarm::shadow_mode : Alarm::operator_block;
+      set_failure(row, kHealthy, substations);
     }
+    row.is_in_shadow_mode |= is_shadow;
+    // A substation also answers `blocked` for a zone that awaits a rollout.
+    row.is_blocked |= verdict.verdict == Verdict::partly_blocked || row.inhibition == Alarm::operator_block;
+  }
+}
+
+/// Returns `own_row`, the result of find_inhibitions(), with the first failure on the way of a trip.
+UnprotectedZone assess_zone(const UnprotectedZone& own_row, std::size_t zone_index, const MasterStatus& status,
+                            const std::set<NodeId>& small_mtu_substations) {
+  UnprotectedZone row = own_row;
+  if (const std::optional<ZoneImpairment>& impairment = status.zones[zone_index]) {
+    set_failure(row, get_name(impairment->reason), impairment->substations);
+  }
+  for (const auto& [substation, verdict] : get_zone_value(status.breaker_verdicts, zone_index)) {
+    add_verdict(row, own_row, verdict, {substation}, status);
   }
   for (const ZoneTerminal& member : row.zone->dead_station ? row.zone->breakers : row.zone->terminals) {
     if (small_mtu_substations.contains(member.substation)) {
-      set_failure(get_name(Alarm::small_path_mtu), {member.substation});
+      set_failure(row, get_name(Alarm::small_path_mtu), {member.substation});
     }
   }
+  if (const DryRunVerdict peer_verdict = get_zone_value(status.peer_verdicts, zone_index);
+      is_path_failure(row.health) && peer_verdict.is_healthy()) {
+    row.health = kHealthy;
+    row.substations.clear();
+    add_verdict(row, own_row, peer_verdict, {}, status);
+  }
+  return row;
 }
 
 }  // namespace
+
+bool is_path_failure(std::string_view health) {
+  return health == get_name(RefusalReason::missing_frames) || health == kNoTimelyPath ||
+         health == get_name(Alarm::small_path_mtu);
+}
 
 std::vector<UnprotectedZone> find_unprotected_zones(const MasterConfig& config, const MasterStatus& status) {
   std::set<NodeId> small_mtu_substations;
@@ -158,9 +188,8 @@ std::vector<UnprotectedZone> find_unprotected_zones(const MasterConfig& config, 
   const std::vector<OperatorOrder> orders = list_effective_orders(config, status);
   std::vector<UnprotectedZone> rows;
   for (std::size_t index = 0; index < status.zones.size(); ++index) {
-    const ZoneConfig& zone = config.zones[index];
-    UnprotectedZone row{.zone = &zone, .inhibition = find_inhibition(zone, index, status, orders)};
-    assess_zone(row, index, status, small_mtu_substations);
+    const UnprotectedZone row =
+        assess_zone(find_inhibitions(config.zones[index], index, status, orders), index, status, small_mtu_substations);
     if (row.get_reason() != kHealthy) {
       rows.push_back(row);
     }
@@ -175,6 +204,8 @@ OrderedJson describe_unprotected_zone(const AreaCatalog& catalog, const Unprotec
           {"reason", unprotected.get_reason()},
           {"health", unprotected.health},
           {"inhibition", unprotected.inhibition ? OrderedJson(get_name(*unprotected.inhibition)) : OrderedJson()},
+          {"blocked", unprotected.is_blocked},
+          {"shadow", unprotected.is_in_shadow_mode},
           {"substations", catalog.get_node_names(unprotected.substations)}};
 }
 

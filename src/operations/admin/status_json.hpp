@@ -22,9 +22,15 @@ struct UnprotectedZone {
   SubstationSet substations;
   /// Alarm::operator_block, or a value of OrderTable::find_zone_inhibition().
   std::optional<Alarm> inhibition;
+  /// Each holds whichever `inhibition` is named.
+  bool is_blocked = false;
+  bool is_in_shadow_mode = false;
 
   std::string_view get_reason() const { return inhibition ? get_name(*inhibition) : health; }
 };
+
+/// Returns whether a zone with `health` at one master still trips if it is healthy at the other.
+bool is_path_failure(std::string_view health);
 
 std::vector<UnprotectedZone> find_unprotected_zones(const MasterConfig& config, const MasterStatus& status);
 OrderedJson describe_unprotected_zone(const AreaCatalog& catalog, const UnprotectedZone& unprotected);

@@ -29,6 +29,9 @@ void log_fault(const FaultEvent& event) {
       line += fmt::format(" {}={}", key, format_fault_value(summary[key]));
     }
   }
+  if (outcome != get_name(Outcome::on_time) && !summary["executed_substations"].empty()) {
+    line += " executed_substations=" + format_fault_value(summary["executed_substations"]);
+  }
   const bool is_informational = outcome == get_name(RefusalReason::cleared_by_main);
   spdlog::log(is_informational ? spdlog::level::info : spdlog::level::warn, "{} time={} id={}", line,
               format_time(event.window.start), format_decision_id(event.window));

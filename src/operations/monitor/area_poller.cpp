@@ -42,7 +42,7 @@ void AreaPoller::wait_for_first_poll() const {
 OrderedJson AreaPoller::get_summary() const {
   const std::scoped_lock lock(mutex_);
   const Duration age = read_monotonic_time() - answered_at_.value_or(Duration{});
-  const bool is_stale = age > kMaxAge && summary_["state"] != "unknown";
+  const bool is_stale = age > kMaxAge && has_master_answer(summary_);
   OrderedJson summary = is_stale ? summarize_area(get_catalog(), {}) : summary_;
   summary["age_ms"] = answered_at_ ? OrderedJson(age / 1ms) : OrderedJson();
   return summary;
@@ -106,7 +106,7 @@ void AreaPoller::poll_until_stopped(const std::stop_token& stop_token) {
       continue;
     }
     std::unique_lock lock(mutex_);
-    if (summary["state"] != "unknown") {
+    if (has_master_answer(summary)) {
       answered_at_ = started_at;
     }
     statuses_ = std::move(statuses);

@@ -240,7 +240,7 @@ std::string MasterClient::send_request(const SocketAddress& address, const std::
   return std::move(result->body);
 }
 
-bool lacks_holder(const OrderedJson& area) { return area["holder"].is_null() && area["state"] != "unknown"; }
+bool lacks_holder(const OrderedJson& area) { return area["holder"].is_null() && has_master_answer(area); }
 
 OrderedJson fetch_areas(const MasterClients& masters, std::optional<AreaId> selected_area) {
   std::vector<OrderedJson> summaries = fetch_summaries(masters, selected_area);

@@ -46,6 +46,17 @@ OrderedJson collect_rows(const OrderedJson& areas, const char* key, std::size_t 
   return rows;
 }
 
+/// Returns the `inhibition` of an unprotected zone, and those that it outranks.
+OrderedJson list_inhibitions(const OrderedJson& zone) {
+  OrderedJson names = zone["inhibition"].is_null() ? OrderedJson::array() : OrderedJson::array({zone["inhibition"]});
+  for (const auto& [key, name] : {std::pair("blocked", "operator_block"), {"shadow", "shadow_mode"}}) {
+    if (zone.value(key, false) && zone["inhibition"] != name) {
+      names.push_back(name);
+    }
+  }
+  return names;
+}
+
 std::string format_csv_field(const OrderedJson& value) {
   if (!value.is_string() && !value.is_array()) {
     return value.is_null() ? "" : value.dump();
@@ -126,11 +137,15 @@ std::string format_areas(const OrderedJson& document, std::size_t row_limit) {
          {"unhealthy", area["unhealthy_zone_count"]},
          {"witnesses", witnesses}});
   }
+  OrderedJson zones = collect_rows(areas, "unprotected_zones", row_limit);
+  for (OrderedJson& zone : zones) {
+    zone["inhibition"] = list_inhibitions(zone);
+  }
   return format_table(rows) + format_section("Masters that did not answer", collect_rows(areas, "errors")) +
          format_section("Alarms", collect_rows(areas, "alarms")) +
          format_section("Orders in force", collect_rows(areas, "active_orders")) +
          format_section("Unreachable substations", collect_rows(areas, "unreachable_substations", row_limit)) +
-         format_section("Unprotected zones", collect_rows(areas, "unprotected_zones", row_limit),
+         format_section("Unprotected zones", zones,
                         {"area", "zone_id", "zone", "kind", "health", "inhibition", "substations"}) +
          format_section("Locked-out breakers", collect_rows(areas, "locked_out_breakers", row_limit)) +
          format_section("Failed trip inputs", collect_rows(areas, "failed_trip_inputs", row_limit)) +

@@ -12,6 +12,10 @@ namespace {
 /// Bounds the delay of an event and of a timeout.
 constexpr Duration kMaxPollTime = 25ms;
 constexpr Duration kListenRetryInterval = 1s;
+/// A longer time between two rounds shows that the process was paused, and that the points are out of date.
+constexpr Duration kMaxRoundSpacing = 150ms;
+/// The clients then wait for the next update, for up to this time.
+constexpr Duration kMaxUpdateWait = 500ms;
 constexpr int kMaxAcceptsPerRound = 8;
 constexpr std::size_t kMaxReadSize = 1024;
 constexpr int kSocketBufferSize = 32 * 1024;
@@ -40,6 +44,7 @@ Outstation::Outstation(const OutstationConfig& config, std::uint16_t common_addr
 void Outstation::apply_update(const PointUpdate& update) {
   const std::scoped_lock lock(mutex_);
   points_.apply_update(update);
+  updated_at_ = read_monotonic_time();
 }
 
 std::optional<SocketAddress> Outstation::find_local_address() const {
@@ -61,6 +66,10 @@ void Outstation::run_thread(const std::stop_token& stop_token) {
       open_listener(now);
       continue;
     }
+    if (awaits_update(now)) {
+      descriptors.clear();
+      continue;
+    }
     accept_connections(now);
     descriptors = {{.fd = listener_.get(), .events = POLLIN}};
     connections_.remove_if([&](Connection& connection) {
@@ -75,6 +84,13 @@ void Outstation::run_thread(const std::stop_token& stop_token) {
       return false;
     });
   }
+}
+
+bool Outstation::awaits_update(Duration now) {
+  if (now - std::exchange(round_started_at_, now) > kMaxRoundSpacing) {
+    resumed_at_ = now;
+  }
+  return updated_at_ < resumed_at_ - kMaxRoundSpacing && now < resumed_at_ + kMaxUpdateWait;
 }
 
 void Outstation::open_listener(Duration now) {

@@ -38,6 +38,8 @@ class Outstation {
   void accept_connections(Duration now);
   /// Returns false if each of the client's many connections transfers data.
   bool make_room(std::uint32_t client_host);
+  /// Call it once in each round. Returns whether the points date from before a pause of the process.
+  bool awaits_update(Duration now);
   /// Throws SessionError.
   void exchange_bytes(Connection& connection, Duration now);
   /// Omits the lines beyond a limited rate.
@@ -48,6 +50,10 @@ class Outstation {
   /// Guards all that follows. The thread holds it during a round, in which no call blocks.
   mutable std::mutex mutex_;
   PointTable points_;
+  // Monotonic times.
+  Duration updated_at_{};
+  Duration round_started_at_{};
+  Duration resumed_at_{};
   /// Its keys are the allowed clients.
   std::map<std::uint32_t, std::uint64_t> acknowledged_event_counts_;
   FileDescriptor listener_;

@@ -29,13 +29,13 @@ std::vector<PointDescription> list_points(const AreaCatalog& catalog) {
     }
   }
   for (const ZoneConfig& zone : catalog.get_master().zones) {
-    if (zone.id > kMaxAddressableZone) {
+    if (get_point_id(zone) > kMaxAddressableZone) {
       throw InputError(fmt::format("zone \"{}\" has the id {}, but IEC 60870-5-104 has addresses only up to the id {}",
-                                   zone.name, to_underlying(zone.id), to_underlying(kMaxAddressableZone)));
+                                   zone.name, to_underlying(get_point_id(zone)), to_underlying(kMaxAddressableZone)));
     }
     for_each_enumerator<ZoneSignal>([&](ZoneSignal signal) {
       const bool is_pulse = signal >= ZoneSignal::tripped && signal <= ZoneSignal::cleared_by_main;
-      points.push_back({get_address(zone.id, signal), zone.name, std::string(get_name(signal)), is_pulse});
+      points.push_back({get_address(zone, signal), zone.name, std::string(get_name(signal)), is_pulse});
     });
   }
   std::ranges::sort(points, {}, &PointDescription::address);

@@ -24,6 +24,11 @@ constexpr PointAddress get_address(NodeId substation, SubstationSignal signal) {
 constexpr PointAddress get_address(ZoneId zone, ZoneSignal signal) {
   return 1'000'000 + 20 * to_underlying(zone) + to_underlying(signal);
 }
+/// Returns the id from which the addresses of `zone` derive.
+inline ZoneId get_point_id(const ZoneConfig& zone) { return ZoneId{zone.point_id.value_or(to_underlying(zone.id))}; }
+inline PointAddress get_address(const ZoneConfig& zone, ZoneSignal signal) {
+  return get_address(get_point_id(zone), signal);
+}
 
 struct PointDescription {
   PointAddress address = 0;

@@ -30,11 +30,10 @@ void add_area_points(const AreaCatalog& catalog, const OrderedJson& summary, Add
 void add_zone_points(const AreaCatalog& catalog, const OrderedJson& summary, AddressList& addresses) {
   std::set<ZoneId> unprotected_zones;
   for (const OrderedJson& row : summary["unprotected_zones"]) {
-    const ZoneId zone = *unprotected_zones.insert(row["zone_id"].get<ZoneId>()).first;
-    const bool is_in_shadow_mode = row["inhibition"] == get_name(Alarm::shadow_mode);
+    const ZoneConfig& zone = *catalog.find_zone(*unprotected_zones.insert(row["zone_id"].get<ZoneId>()).first);
     addresses.add_if(get_address(zone, ZoneSignal::zone_healthy), row["health"] == "healthy");
-    addresses.add_if(get_address(zone, ZoneSignal::zone_blocked), !row["inhibition"].is_null() && !is_in_shadow_mode);
-    addresses.add_if(get_address(zone, ZoneSignal::zone_in_shadow_mode), is_in_shadow_mode);
+    addresses.add_if(get_address(zone, ZoneSignal::zone_blocked), row["blocked"].get<bool>());
+    addresses.add_if(get_address(zone, ZoneSignal::zone_in_shadow_mode), row["shadow"].get<bool>());
   }
   std::set<std::string> locked_out_breakers;
   for (const OrderedJson& row : summary["locked_out_breakers"]) {
@@ -44,10 +43,10 @@ void add_zone_points(const AreaCatalog& catalog, const OrderedJson& summary, Add
     return locked_out_breakers.contains(catalog.get_terminal_name(breaker.terminal));
   };
   for (const ZoneConfig& zone : catalog.get_master().zones) {
-    addresses.add_if(get_address(zone.id, ZoneSignal::zone_locked_out),
+    addresses.add_if(get_address(zone, ZoneSignal::zone_locked_out),
                      !locked_out_breakers.empty() && std::ranges::any_of(zone.breakers, is_locked_out));
     for (const ZoneSignal signal : {ZoneSignal::zone_protected, ZoneSignal::zone_healthy}) {
-      addresses.add_if(get_address(zone.id, signal), !unprotected_zones.contains(zone.id));
+      addresses.add_if(get_address(zone, signal), !unprotected_zones.contains(zone.id));
     }
   }
 }
@@ -78,7 +77,8 @@ std::vector<PointAddress> list_on_addresses(const AreaCatalog& catalog, const Ma
   return addresses;
 }
 
-std::vector<PointAddress> list_unknown_addresses(const AreaCatalog& catalog, const MasterStatus& status) {
+std::vector<PointAddress> list_unknown_addresses(const AreaCatalog& catalog, const MasterStatus& status,
+                                                 const OrderedJson& summary) {
   std::set<NodeId> unknown_substations;
   AlarmSet last_alarms;
   for (const SubstationLinkStatus& link : status.substations) {
@@ -91,20 +91,35 @@ std::vector<PointAddress> list_unknown_addresses(const AreaCatalog& catalog, con
   }
   AddressList addresses;
   for_each_enumerator<Alarm>([&](Alarm alarm) { addresses.add_if(get_address(alarm), last_alarms.contains(alarm)); });
+  const bool is_state_unknown = summary["state"] == "unknown";
+  const bool is_primary = catalog.get_master().id == catalog.get_area().masters[0];
+  for (const AreaSignal signal : {AreaSignal::area_protected, AreaSignal::area_degraded, AreaSignal::area_unprotected,
+                                  is_primary ? AreaSignal::standby_is_holder : AreaSignal::primary_is_holder}) {
+    addresses.add_if(get_address(signal), is_state_unknown);
+  }
   const auto is_unknown = [&](const ZoneTerminal& breaker) { return unknown_substations.contains(breaker.substation); };
   for (const ZoneConfig& zone : catalog.get_master().zones) {
-    addresses.add_if(get_address(zone.id, ZoneSignal::zone_locked_out), std::ranges::any_of(zone.breakers, is_unknown));
+    addresses.add_if(get_address(zone, ZoneSignal::zone_locked_out), std::ranges::any_of(zone.breakers, is_unknown));
+    for (const ZoneSignal signal : {ZoneSignal::zone_protected, ZoneSignal::zone_healthy}) {
+      addresses.add_if(get_address(zone, signal), is_state_unknown);
+    }
+    for (const ZoneSignal signal : {ZoneSignal::zone_blocked, ZoneSignal::zone_in_shadow_mode}) {
+      addresses.add_if(get_address(zone, signal), status.alarms.contains(Alarm::orders_unknown));
+    }
   }
   std::ranges::sort(addresses);
   return addresses;
 }
 
-std::optional<PointAddress> find_pulse_address(const FaultEvent& event) {
+std::vector<PointAddress> list_pulse_addresses(const ZoneConfig& zone, const FaultEvent& event) {
   const ZoneSignal signal = get_pulse_signal(event.summary["outcome"].get<std::string>());
-  if (!event.previous_outcome.empty() && get_pulse_signal(event.previous_outcome) == signal) {
-    return std::nullopt;
-  }
-  return get_address(event.window.zone, signal);
+  AddressList addresses;
+  // The breakers that no order covers have tripped.
+  addresses.add_if(get_address(zone, ZoneSignal::tripped),
+                   signal == ZoneSignal::trip_inhibited && !event.summary["executed_substations"].empty());
+  addresses.add_if(get_address(zone, signal),
+                   event.previous_outcome.empty() || get_pulse_signal(event.previous_outcome) != signal);
+  return addresses;
 }
 
 }  // namespace wabp

@@ -11,10 +11,12 @@ std::vector<PointAddress> list_on_addresses(const AreaCatalog& catalog, const Ma
                                             const OrderedJson& summary);
 
 /// Returns the points that may be on although `status` does not show it, in ascending order: the lockouts of the
-/// substations that do not report theirs, and the last alarms of the unreachable ones.
-std::vector<PointAddress> list_unknown_addresses(const AreaCatalog& catalog, const MasterStatus& status);
+/// substations that do not report theirs, the last alarms of the unreachable ones, and all that depends on a holder or
+/// on orders that the master does not know.
+std::vector<PointAddress> list_unknown_addresses(const AreaCatalog& catalog, const MasterStatus& status,
+                                                 const OrderedJson& summary);
 
-/// Returns nullopt if the previous outcome of the row has pulsed the same point.
-std::optional<PointAddress> find_pulse_address(const FaultEvent& event);
+/// Omits a point that the previous outcome of the row has pulsed.
+std::vector<PointAddress> list_pulse_addresses(const ZoneConfig& zone, const FaultEvent& event);
 
 }  // namespace wabp

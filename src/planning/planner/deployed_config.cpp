@@ -91,6 +91,12 @@ void add_predecessors(const IdRegistry& registry, ZoneConfig& zone) {
       zone.predecessors = lineage->predecessors.empty() ? std::nullopt : std::optional(lineage->predecessors);
     }
   }
+  if (const auto& entries = registry.point_ids) {
+    if (const auto entry = std::ranges::lower_bound(*entries, zone.id, {}, &ZonePointId::zone);
+        entry != entries->end() && entry->zone == zone.id) {
+      zone.point_id = entry->point_id;
+    }
+  }
   if (const auto& entries = registry.breaker_predecessors) {
     for (const ZoneTerminal& breaker : zone.breakers) {
       for (auto entry = std::ranges::lower_bound(*entries, breaker.terminal, {}, &BreakerPredecessor::breaker);

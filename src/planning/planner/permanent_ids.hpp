@@ -115,6 +115,13 @@ struct ZoneLineage {
 };
 BOOST_DESCRIBE_STRUCT(ZoneLineage, (), (zone, generation, predecessors))
 
+/// See ZoneConfig::point_id.
+struct ZonePointId {
+  ZoneId zone{};
+  std::uint32_t point_id = 0;
+};
+BOOST_DESCRIBE_STRUCT(ZonePointId, (), (zone, point_id))
+
 /// A removed zone or breaker whose successor the planner could not identify. Its plant may remain under another name,
 /// or return in a later revision, so each element of its kind that is added in `substations` inherits its orders.
 struct UnmatchedPlant {
@@ -153,11 +160,13 @@ struct IdRegistry {
   /// In ascending order of BreakerPredecessor::breaker.
   std::optional<std::vector<BreakerPredecessor>> breaker_predecessors;
   std::optional<std::vector<UnmatchedPlant>> unmatched_plant;
+  /// A permutation of zone ids, in ascending order of ZonePointId::zone.
+  std::optional<std::vector<ZonePointId>> point_ids;
 };
 BOOST_DESCRIBE_STRUCT(IdRegistry, (),
                       (plan_id, substations, areas, buses, branches, terminals, zone_moves, removed_zones,
                        zones_with_gained_breakers, breakers, disconnectors, last_renames, zone_lineages,
-                       breaker_predecessors, unmatched_plant))
+                       breaker_predecessors, unmatched_plant, point_ids))
 
 inline std::span<const RemovedZone> get_removed_zones(const IdRegistry& registry) {
   return registry.removed_zones ? std::span(*registry.removed_zones) : std::span<const RemovedZone>();

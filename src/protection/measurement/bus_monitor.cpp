@@ -144,10 +144,6 @@ void BusMonitor::update_records(const Measurement& measurement, bool is_clock_go
   const std::uint8_t flags = compute_flags(conditions, is_clock_good);
   const std::uint16_t bus_age_ms = update_bus_age(flags);
   const bool has_bus_mismatch = !sample_.has_unmetered_feeder && sum_monitor_.add_readings(tick, readings_);
-  if (tick == newest_checkpoint_tick_ && !conditions.is_voltage_disturbed &&
-      conditions.lowest_voltage_pu > kHealthyVoltagePu) {
-    ratio_monitor_.add_sample(sample_);
-  }
   for (std::size_t position = 0; position < terminals_.size(); ++position) {
     Terminal& terminal = terminals_[position];
     TerminalRecord& record = records[terminal.index];

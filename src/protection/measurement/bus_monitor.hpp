@@ -5,7 +5,6 @@
 
 #include "protection/measurement/bus_sum_monitor.hpp"
 #include "protection/measurement/one_core/one_core_supervisor.hpp"
-#include "protection/measurement/ratio_monitor.hpp"
 #include "protection/measurement/reference_history.hpp"
 #include "protection/measurement/skew_monitor.hpp"
 #include "protection/measurement/two_cores/two_core_supervisor.hpp"
@@ -34,7 +33,6 @@ class BusMonitor {
   /// See StationMonitor::restore_failed_cts().
   void restore_failed_ct(Tick first_tick, std::span<const TerminalRecord> records);
   void prefetch_state() const;
-  bool has_ratio_error() const { return ratio_monitor_.has_ratio_error(); }
   /// Returns nothing for a terminal of another bus section.
   std::optional<std::size_t> find_failed_core(std::size_t terminal_index) const;
   /// See CtMonitor::find_rejected_core().
@@ -74,7 +72,6 @@ class BusMonitor {
   TwoCoreSupervisor two_cores_;
   SkewMonitor skew_monitor_;
   BusSumMonitor sum_monitor_;
-  RatioMonitor ratio_monitor_;
   /// Valid only during update_records(). After read_sample(), they are those of get_reading().
   std::vector<const TerminalMeasurement*> readings_;
   BusSample sample_;

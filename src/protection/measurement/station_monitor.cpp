@@ -238,7 +238,6 @@ bool StationMonitor::lacks_positions(ZoneId zone) const {
 bool StationMonitor::has_measurement_alarm() const {
   return last_tick_ > last_good_tick_ + kInstrumentAlarmDelay ||
          positions_.get_contradiction_start() < last_tick_ - kInstrumentAlarmDelay ||
-         std::ranges::any_of(buses_, &BusMonitor::has_ratio_error) ||
          std::ranges::any_of(busbars_,
                              [&](const BusbarMonitor& busbars) {
                                return busbars.get_mismatch_start() < last_tick_ - kInstrumentAlarmDelay;

@@ -5,18 +5,14 @@
 namespace wabp {
 
 /// Finds a branch's differential current that outlasts any fault, as from wrong plant data: a cable's charging
-/// current, an undeclared reactor, a tapped load or a CT's ratio.
+/// current, an undeclared reactor or a tapped load.
 class StandingDifferential {
  public:
   /// Takes complete records at intervals, whether or not a terminal is picked up.
   void add_records(const ZoneSettings& settings, Tick tick, const RecordSummary& summary);
 
-  /// Returns whether the standing current leaves no checkpoint fault-free, so that a fault may be refused, or is
-  /// so large a share of the load that an external fault may trip the zone.
-  bool impairs_zone() const {
-    return (last_period_.looks_faulted && period_.looks_faulted) ||
-           (last_period_.has_ratio_error && period_.has_ratio_error);
-  }
+  /// Returns whether the standing current leaves no checkpoint fault-free, so that a fault may be refused.
+  bool impairs_zone() const { return last_period_.looks_faulted && period_.looks_faulted; }
   /// Returns whether it accounts for the differential current of `records`, of which none may be missing. The load
   /// that has restrained it can end at any time.
   bool explains_mismatch(const ZoneSettings& settings, ZoneRecords records) const;
@@ -26,7 +22,6 @@ class StandingDifferential {
   struct Period {
     std::int64_t least_current_milli_pu = 0;
     bool looks_faulted = false;
-    bool has_ratio_error = false;
   };
 
   Period last_period_;

@@ -8,8 +8,6 @@ namespace {
 
 /// With no claim for this time plus a round trip, every witness grants the primary, which ends a split vote.
 constexpr Duration kVacancyTimeout = 40ms;
-/// A bid that is slower than the reported return path by up to this value indicates jitter, not a longer route.
-constexpr Duration kJitterAllowance = 1ms;
 /// From a fault's inception until the notice of its staged decision arrives: the pickup and two paths.
 constexpr Duration kMaxNoticeDelay = 30ms;
 
@@ -45,9 +43,7 @@ void BidArbiter::clear_bids() {
 }
 
 Timestamp BidArbiter::get_answer_arrival(const Bidder& bidder) const {
-  // The bid's own delay shows a longer route one round trip before the master can report it.
-  return bidder.received_at +
-         std::max(bidder.bid.witness_delay, bidder.received_at - bidder.sent_at - kJitterAllowance);
+  return bidder.received_at + estimate_answer_delay(bidder.bid.witness_delay, bidder.received_at - bidder.sent_at);
 }
 
 Timestamp BidArbiter::compute_grant_end(std::size_t master_index) const {

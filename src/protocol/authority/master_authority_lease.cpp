@@ -52,8 +52,11 @@ Duration MasterAuthority::get_bid_interval() const {
 }
 
 Duration MasterAuthority::compute_quorum_round_trip() const {
-  return -2 * compute_quorum_value(membership_.get_witnesses(),
-                                   [&](NodeId witness) { return -witness_links_.get_delay(witness); });
+  return -compute_quorum_value(membership_.get_witnesses(), [&](NodeId witness) {
+    const Duration return_delay = witness_links_.get_delay(witness);
+    const Duration bid_delay = std::min(substations_.get_outbound_delay(witness), kMaxWitnessDelay);
+    return -(bid_delay + estimate_answer_delay(return_delay, bid_delay));
+  });
 }
 
 bool MasterAuthority::is_handover_timely(Duration timeout) const {
@@ -75,7 +78,10 @@ Duration MasterAuthority::get_stall_threshold() const {
 LeaseStatus MasterAuthority::get_lease_status(Timestamp now) const {
   const AuthoritySettings& settings = area_.authority;
   const Duration timeout = get_failure_timeout(settings, requested_timeout_);
-  return {get_grant_margin(settings, requested_timeout_), timeout, is_peer_healthy(now) && is_handover_timely(timeout)};
+  // The grants are longer by this master's uncertainty, and its peer, with the same time source, uses them later.
+  const Duration clock_delay = clock_uncertainty_.behind + clock_uncertainty_.ahead;
+  return {get_grant_margin(settings, requested_timeout_), timeout,
+          is_peer_healthy(now) && is_handover_timely(timeout + clock_delay)};
 }
 
 }  // namespace wabp

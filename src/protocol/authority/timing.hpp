@@ -40,6 +40,14 @@ inline Duration get_grant_margin(const AuthoritySettings& settings, Duration req
                   requested_timeout > settings.failure_timeout ? requested_timeout + kMarginAboveTimeout : Duration{});
 }
 
+/// Returns the time that a witness allows for its answer to a bid that took `bid_delay` and reported `return_delay`.
+/// The bid's own delay shows a longer route one round trip before the master can report it.
+inline Duration estimate_answer_delay(Duration return_delay, Duration bid_delay) {
+  // A bid that is slower than the return path by up to this value indicates jitter, not a longer route.
+  constexpr Duration kJitterAllowance = 1ms;
+  return std::max(return_delay, bid_delay - kJitterAllowance);
+}
+
 inline Duration get_idle_bid_interval(const AuthoritySettings& settings) { return 4 * settings.bid_interval; }
 
 /// Returns until when a message counts as a report that a master holds authority. A slow path does not extend it.

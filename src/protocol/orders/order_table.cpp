@@ -365,10 +365,10 @@ void OrderTable::append_orders(std::vector<SignedOrder>& orders) const {
 }
 
 void OrderTable::raise_alarms(AlarmSet& alarms) const {
-  alarms.raise_if(Alarm::shadow_mode, is_shadow_mode_);
   const bool has_shadowed_zone = std::ranges::any_of(
       zone_inhibitions_, [](const auto& inhibition) { return inhibition.second.alarm == Alarm::shadow_mode; });
-  alarms.raise_if(Alarm::operator_block, !blocks_.empty() || (has_shadowed_zone && !is_shadow_mode_));
+  alarms.raise_if(Alarm::shadow_mode, is_shadow_mode_ || has_shadowed_zone);
+  alarms.raise_if(Alarm::operator_block, !blocks_.empty());
 }
 
 void OrderTable::raise_rollout_alarms(AlarmSet& alarms) const {

@@ -59,22 +59,53 @@ TEST_F(MisleadingStatus, HolderCreditsThePathsOfItsPeer) {
   cut_path(area.masters[1], *separate_substation);
   run_for(2s);
   ASSERT_EQ(summarize_masters({area.masters[0], area.masters[1]})["unprotected_zones"].size(), 0);
-  const OrderedJson summary = summarize_masters({get_holder()});
-  std::set<std::string> causes;
-  for (const OrderedJson& zone : summary["unprotected_zones"]) {
-    causes.insert(zone["health"].get<std::string>());
+  for (const NodeId master : area.masters) {
+    EXPECT_EQ(summarize_masters({master})["unprotected_zones"], OrderedJson::array());
   }
-  EXPECT_THAT(causes,
-              has_known_bug("the holder alone reads zones unprotected that trip through its peer", testing::IsEmpty(),
-                            testing::Each(testing::AnyOf("missing_frames", "no_timely_path"))));
+  // Without its peer's paths, a master again lists the zones of the substation that it does not hear.
+  kill_node(area.masters[1]);
+  run_for(300ms);
+  const OrderedJson summary = summarize_masters({area.masters[0]});
+  EXPECT_EQ(summary["unprotected_zones"].at(0)["substations"].size(), 1);
+}
+
+TEST_F(MisleadingStatus, NeitherMasterCreditsASubstationThatBothHaveLost) {
+  run_for(1s);
+  kill_node(area.substations.back());
+  run_for(300ms);
+  for (const NodeId master : area.masters) {
+    EXPECT_EQ(summarize_masters({master})["unprotected_zones"].at(0)["health"], "missing_frames");
+  }
+}
+
+TEST_F(MisleadingStatus, IsolatedStandbyDoesNotKnowTheStateOfItsArea) {
+  run_for(1s);
+  const NodeId holder = get_holder();
+  const NodeId standby = get_peer_master(area, holder);
+  EXPECT_NE(summarize_masters({standby})["state"], "unknown");
+  cut_path(standby, holder);
+  for (const NodeId substation : area.substations) {
+    cut_path(standby, substation);
+  }
+  run_for(1s);
+  EXPECT_EQ(summarize_masters({standby})["state"], "unknown");
+  EXPECT_EQ(summarize_masters({holder, standby})["state"], "degraded");
+}
+
+TEST_F(MisleadingStatus, MasterThatHearsOfNoHolderReportsItsAreaUnprotected) {
+  run_for(1s);
+  kill_node(area.masters[1]);
+  for (const NodeId substation : area.substations) {
+    extra_delays[{area.masters[0], substation}] = 1h;
+  }
+  run_for(1s);
+  EXPECT_EQ(summarize_masters({area.masters[0]})["state"], "unprotected");
 }
 
 TEST_F(MisleadingStatus, HostLossIsOnTimeOnSymmetricPaths) { EXPECT_THAT(lose_holder(0ms), testing::Pair(true, 2U)); }
 
 TEST_F(MisleadingStatus, HostLossIsOnTimeOnAsymmetricPathsIfTheStatusSaysSo) {
-  EXPECT_THAT(lose_holder(6ms), has_known_bug("host_loss_on_time ignores the delay from the masters",
-                                              testing::AnyOf(testing::Pair(false, testing::_), testing::Pair(true, 2U)),
-                                              testing::Pair(true, 0U)));
+  EXPECT_THAT(lose_holder(6ms), testing::AnyOf(testing::Pair(false, testing::_), testing::Pair(true, 2U)));
 }
 
 TEST_F(MisleadingStatus, BreakerFailureZoneWithOtherBreakersAtItsSubstationReadsUnprotected) {
@@ -101,9 +132,12 @@ TEST_F(MisleadingStatus, ShadowModeOfOneZoneRaisesTheAlarmOfShadowMode) {
   ASSERT_EQ(submit_order(get_holder(), order), OrderResult::accepted);
   run_for(300ms);
   const AlarmSet alarms = get_status(get_holder()).alarms;
-  EXPECT_THAT(std::pair(alarms.contains(Alarm::shadow_mode), alarms.contains(Alarm::operator_block)),
-              has_known_bug("a zone's shadow mode raises operator_block", testing::Pair(true, false),
-                            testing::Pair(false, true)));
+  EXPECT_TRUE(alarms.contains(Alarm::shadow_mode));
+  EXPECT_FALSE(alarms.contains(Alarm::operator_block));
+  const OrderedJson summary = summarize_masters({get_holder()});
+  EXPECT_LT(summary["unprotected_zones"].size(), plan.zones.size() / 2);
+  EXPECT_EQ(summary["unprotected_zones"].at(0)["shadow"], true);
+  EXPECT_EQ(summary["unprotected_zones"].at(0)["blocked"], false);
 }
 
 }  // namespace

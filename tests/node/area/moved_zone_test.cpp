@@ -263,7 +263,7 @@ TEST_P(MovedZoneTest, EarlierOrderFollowsTheZoneAlone) {
   deploy_files(revision);
   kill_masters(line.area);
   commit_rollout();
-  EXPECT_FALSE(get_status(new_master).alarms.contains(Alarm::shadow_mode));
+  EXPECT_FALSE(get_status(new_master).is_area_in_shadow_mode);
   EXPECT_TRUE(std::ranges::none_of(get_status(new_master).active_orders,
                                    [](const OperatorOrder& order) { return order.scope == OrderScope::area; }));
   deploy_files(revision);

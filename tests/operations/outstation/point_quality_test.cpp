@@ -1,7 +1,6 @@
 // See journal/bugs/points-are-wrong-with-good-quality.md.
 
 #include "operations/outstation/outstation_server.hpp"
-#include "support/expected_failure.hpp"
 
 namespace wabp {
 namespace {
@@ -72,14 +71,61 @@ TEST_F(PointQuality, BlockDoesNotEndShadowMode) {
   const PointAddress point = get_address(kLoggedZone, ZoneSignal::zone_in_shadow_mode);
   start_server();
   status.active_orders = {{.action = OrderAction::shadow_on}};
-  status.alarms.raise_if(Alarm::shadow_mode, true);
+  status.is_area_in_shadow_mode = true;
   publish_status();
   ASSERT_THAT(read_valid_values(point), testing::ElementsAre(true));
   status.active_orders.push_back({.scope = OrderScope::breaker, .target = 1});
   status.alarms.raise_if(Alarm::operator_block, true);
   publish_status();
-  EXPECT_THAT(read_valid_values(point), has_known_bug("a block clears the point zone_in_shadow_mode",
-                                                      testing::IsEmpty(), testing::ElementsAre(false)));
+  const auto events = read_events();
+  EXPECT_THAT(events, testing::Not(testing::Contains(testing::Key(point))));
+  EXPECT_THAT(events, testing::Contains(testing::Pair(get_address(kLoggedZone, ZoneSignal::zone_blocked), 1)));
+}
+
+TEST_F(PointQuality, ZoneThatAwaitsARolloutIsNotBlocked) {
+  start_server();
+  status.zone_ownerships = {{.inhibition = Alarm::rollout_awaits_commit}};
+  status.breaker_verdicts = {{{kSubstation, {Verdict::blocked}}}};
+  publish_status();
+  const auto events = read_events();
+  EXPECT_THAT(events, testing::Contains(testing::Pair(get_address(kLoggedZone, ZoneSignal::zone_protected), 0)));
+  EXPECT_THAT(events,
+              testing::Not(testing::Contains(testing::Key(get_address(kLoggedZone, ZoneSignal::zone_blocked)))));
+}
+
+TEST_F(PointQuality, IsolatedStandbyKnowsOnlyItsOwnState) {
+  start_server();
+  status.authority = {.epoch = status.authority.epoch};
+  status.substations[0].is_reachable = false;
+  publish_status();
+  publish_status();
+  EXPECT_THAT(read_events(), testing::IsSupersetOf(std::vector<std::pair<int, int>>{
+                                 {get_address(AreaSignal::area_unprotected), kInvalidOff},
+                                 {get_address(kLoggedZone, ZoneSignal::zone_protected), kInvalidOn},
+                                 {get_address(AreaSignal::this_master_is_holder), 0},
+                                 {get_address(kSubstation, SubstationSignal::substation_reachable), 0}}));
+}
+
+TEST_F(PointQuality, ChangeAcrossAPauseIsInvalidUntilTheNextSampleConfirmsIt) {
+  const PointAddress point = get_address(kSubstation, SubstationSignal::substation_reachable);
+  start_server();
+  publish_status(400ms);
+  EXPECT_THAT(read_events(), testing::IsEmpty());
+  status.substations[0].is_reachable = false;
+  publish_status(400ms);
+  expect_only_invalid_on(point);
+  publish_status();
+  EXPECT_THAT(read_valid_values(point), testing::ElementsAre(false));
+}
+
+TEST_F(PointQuality, PartlyBlockedTripPulsesTrippedToo) {
+  start_server();
+  feed.add_own_entry(make_command_entry(5, Verdict::partly_blocked));
+  publish_status();
+  const auto events = read_events();
+  for (const ZoneSignal signal : {ZoneSignal::tripped, ZoneSignal::trip_inhibited}) {
+    EXPECT_THAT(events, testing::Contains(testing::Pair(get_address(kLoggedZone, signal), 1)));
+  }
 }
 
 TEST_F(PointQuality, FirstSampleAfterAPauseDoesNotReportTheAreaUnprotected) {
@@ -90,9 +136,7 @@ TEST_F(PointQuality, FirstSampleAfterAPauseDoesNotReportTheAreaUnprotected) {
   publish_status(1500ms);
   status.authority = {.epoch = Epoch{9}, .is_healthy = true, .is_peer_healthy = true};
   publish_status();
-  EXPECT_THAT(read_valid_values(get_address(AreaSignal::area_unprotected)),
-              has_known_bug("a resumed holder reports the area unprotected", testing::Each(false),
-                            testing::ElementsAre(true, false)));
+  EXPECT_THAT(read_valid_values(get_address(AreaSignal::area_unprotected)), testing::ElementsAre(false));
 }
 
 TEST_F(PointQuality, TripThatIsFirstUnconfirmedAndThenLatePulsesOnce) {

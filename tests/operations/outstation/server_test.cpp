@@ -44,8 +44,16 @@ TEST_F(OutstationServer, HandoverTogglesNoZoneButALostHolderDoes) {
   status.authority.holds_authority = false;
   publish_status();
   EXPECT_EQ(read_events(), Events{});
+  status.substations[0].alarms.raise_if(Alarm::no_holder, true);
   publish_status();
-  EXPECT_EQ(read_events(), (Events{{1, 0}, {3, 1}, {4, 0}, {6, 0}, {1'000'140, 0}, {1'000'141, 0}}));
+  EXPECT_EQ(read_events(), (Events{{1, 0},
+                                   {3, 1},
+                                   {4, 0},
+                                   {6, 0},
+                                   {101, 1},
+                                   {100'001 + 10 * to_underlying(kSubstation), 1},
+                                   {1'000'140, 0},
+                                   {1'000'141, 0}}));
 }
 
 TEST_F(OutstationServer, StoppedDecisionThreadInvalidatesTheState) {

@@ -2,7 +2,6 @@
 #include "platform/catalog/catalog.hpp"
 #include "platform/storage/sqlite_log_store.hpp"
 #include "protocol/replication/deterministic_log_service.hpp"
-#include "support/expected_failure.hpp"
 #include "support/station_examples.hpp"
 
 namespace wabp {
@@ -74,14 +73,22 @@ TEST_F(MisleadingOutput, NewRingBayMovesNoPointAddress) {
   edit_table("breakers.csv", "RB1,BEL_R1,BEL_R2", "RB1,BEL_R1,BEL_R4\nRB4,BEL_R4,BEL_R2");
   edit_table("lines.csv", "BEL-CAR,", "BEL-CAR-2,BEL_R4,CAR400,,400,200,5.6,64,900,52,192,\nBEL-CAR,");
   plan_grid();
-  std::vector<std::string> moved_points;
-  for (const auto& [point, address] : read_addresses()) {
-    if (old_addresses.contains(point) && old_addresses.at(point) != address) {
-      moved_points.push_back(point);
+  const auto expect_old_addresses = [&] {
+    std::set<std::string> used_addresses;
+    for (const auto& [point, address] : read_addresses()) {
+      EXPECT_TRUE(used_addresses.insert(address).second) << point;
+      EXPECT_TRUE(!old_addresses.contains(point) || old_addresses.at(point) == address) << point;
     }
-  }
-  EXPECT_THAT(moved_points, has_known_bug("a new ring bay moves point addresses", testing::IsEmpty(),
-                                          testing::Each(testing::StartsWith("\"breaker of RB"))));
+  };
+  expect_old_addresses();
+  plan_grid();
+  expect_old_addresses();
+  // The former ids return with the former ring.
+  edit_table("buses.csv", "BEL_R4,Belmont,400,0,0\n", "");
+  edit_table("breakers.csv", "RB1,BEL_R1,BEL_R4\nRB4,BEL_R4,BEL_R2", "RB1,BEL_R1,BEL_R2");
+  edit_table("lines.csv", "BEL-CAR-2,BEL_R4,CAR400,,400,200,5.6,64,900,52,192,\n", "");
+  plan_grid();
+  expect_old_addresses();
 }
 
 TEST_F(MisleadingOutput, EventReportOfARefusalWithoutFramesSucceeds) {

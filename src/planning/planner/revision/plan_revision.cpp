@@ -10,6 +10,7 @@
 #include "planning/planner/revision/lineage.hpp"
 #include "planning/planner/revision/numbered_names.hpp"
 #include "planning/planner/revision/override_inheritance.hpp"
+#include "planning/planner/revision/point_ids.hpp"
 #include "planning/planner/revision/rename_check.hpp"
 #include "planning/planner/zone_settings.hpp"
 
@@ -230,6 +231,7 @@ Plan revise_plan(const Plan& previous, GridInput input, const PlannerOptions& op
     }
   }
   record_predecessors(previous, plan);
+  inherit_point_ids(previous, plan);
   return plan;
 }
 
