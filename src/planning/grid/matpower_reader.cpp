@@ -192,10 +192,16 @@ class MatpowerReader {
          .is_slack = is_slack});
   }
 
-  /// A DC line is no zone; it is a load at one end and a negative load at the other.
+  /// A DC line is no zone; it is a load at one end and a negative load at the other. Both need a feeder even
+  /// while it is idle or out of service.
   void read_dc_line(const CaseRow& row) {
     const std::optional<BusIndex> from_bus = find_bus(row, 1, "F_BUS");
     const std::optional<BusIndex> to_bus = find_bus(row, 2, "T_BUS");
+    for (const std::optional<BusIndex>& bus : {from_bus, to_bus}) {
+      if (bus) {
+        draft_.grid.buses[*bus].has_idle_feeder = true;
+      }
+    }
     if (row.get_number(3, "BR_STATUS") > 0 && from_bus && to_bus) {
       draft_.grid.buses[*from_bus].load_pu += row.get_number(4, "PF") / kBaseMva;
       draft_.grid.buses[*to_bus].load_pu -= row.get_number(5, "PT") / kBaseMva;

@@ -260,6 +260,12 @@ IdRegistry read_registry(const JsonReader& root) {
 Plan read_plan(const JsonReader& root) {
   const JsonReader version = root.get_member("version");
   version.check_value(version.decode_value<int>() == kPlanFormatVersion, fmt::format("version {}", kPlanFormatVersion));
+  // The keys from `summary` on are results, which a new plan.json replaces.
+  root.check_keys({"version",         "constraints", "areas",      "zone_overrides", "links",
+                   "repeaters",       "grid",        "ids",        "delay_range",    "protection",
+                   "summary",         "violations",  "advice",     "warnings",       "unknown_class_cts",
+                   "late_zone_count", "zones",       "comparison", "lower_bound_ms", "network_routes",
+                   "dead_stations"});
   GridInput input{read_grid(root.get_member("grid")), {}};
   NameTable substations("substation");
   substations.add_names(root.get_member("grid").get_member("substations"));

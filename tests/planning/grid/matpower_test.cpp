@@ -70,6 +70,15 @@ TEST(MatpowerReader, NamesTheLineAndValueOfAnError) {
   }
 }
 
+TEST(MatpowerReader, GivesTheBusesOfAnIdleDcLineAFeeder) {
+  for (const std::string status : {"0", "1"}) {
+    const GridModel grid = read_case("mpc.branch =", "mpc.dcline = [1 3 " + status + " 0 0];\nmpc.branch =");
+    EXPECT_EQ(grid.buses[0].has_idle_feeder, true);
+    EXPECT_EQ(grid.buses[1].has_idle_feeder, std::nullopt);
+    EXPECT_EQ(grid.buses[2].has_idle_feeder, true);
+  }
+}
+
 TEST(MatpowerAssumptions, ListGeneratorsOutOfService) {
   const auto has_note = testing::Contains(testing::HasSubstr("generators are out of service"));
   EXPECT_THAT(read_case().assumptions, testing::Not(has_note));

@@ -217,6 +217,18 @@ TEST_F(DeviceIdentity, ANewSectionInheritsTheOverrideOfTheBusWhoseBayItTakes) {
   EXPECT_EQ(read_settings("Section"), delayed_bus);
 }
 
+TEST_F(DeviceIdentity, ANewSectionInheritsNoOverrideThroughABayThatStaysOnItsBus) {
+  set_overrides({{"BusD", delayed}});
+  tables["buses"] += "Section,D,220,5,0\nNorthEnd,D,220,0,0\nSouthEnd,D,220,0,0\nEndAD,D,220,0,0\n";
+  replace_text("South,BusC,BusD", "South,BusC,SouthEnd");
+  replace_text("AD,P2,BusD", "AD,P2,EndAD");
+  replace_text("North,BusC,BusD", "North,BusC,NorthEnd");
+  tables["breakers"] += "CB6,BusD,EndAD,\nCB7,BusD,SouthEnd,\nCB8,BusD,NorthEnd,\nCB9,Section,NorthEnd,\n";
+  plan_tables();
+  EXPECT_EQ(read_settings("BusD"), delayed_bus);
+  EXPECT_EQ(read_settings("Section"), kDefaultBusSettings);
+}
+
 TEST_F(DeviceIdentity, AnOverrideOfABusInAnotherZoneIsReported) {
   set_overrides({{"RES", delayed}});
   EXPECT_THAT(plan_tables(),

@@ -104,6 +104,21 @@ TEST_F(DefaultTripDelay, DeadStationStageFollowsRevisionsAndCanBeDisabled) {
   EXPECT_FALSE(read_plan().contains("protection"));
 }
 
+TEST_F(DefaultTripDelay, AMisplacedKeyIsRejected) {
+  plan_grid();
+  edit_plan([](Json& plan) { plan["trip_delay_ms"] = 100; });
+  EXPECT_THAT(run_planner({"--verify", get_path("run")}, 2), testing::HasSubstr("/trip_delay_ms"));
+}
+
+TEST_F(DefaultTripDelay, AnOverrideOfABreakerFailureZonesDelayIsReported) {
+  EXPECT_THAT(plan_grid({"--trip-delay-ms", "100"}), testing::Not(testing::HasSubstr("has no effect")));
+  const std::vector<ZoneConfig> zones = read_master().master.zones;
+  const std::string name = std::ranges::find(zones, ZoneKind::breaker_failure, &ZoneConfig::kind)->name;
+  edit_plan([&](Json& plan) { plan["zone_overrides"] += {{"zone", name}, {"settings", {{"trip_delay_ms", 250}}}}; });
+  EXPECT_THAT(run_planner({"--verify", get_path("run")}),
+              testing::HasSubstr(name + R"(" of zone_overrides has no effect)"));
+}
+
 TEST_F(DefaultTripDelay, AValueOutOfRangeIsRejected) {
   for (const std::string value : {"257", "-1", "nan"}) {
     EXPECT_THAT(plan_grid({"--trip-delay-ms=" + value}, 2), HasSubstr("outside the range 0 to 256"));

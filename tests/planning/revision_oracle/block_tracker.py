@@ -50,6 +50,7 @@ class BlockTracker:
 
     def check_revision(self, grid: PhysicalGrid, files: Iterable[StationFile]) -> None:
         old_breakers, added_lines = self.breakers, grid.lines.keys() - self.line_nodes.keys()
+        removed_lines = self.lines.keys() - grid.lines.keys()
         self.read_targets(grid, files)
         for order, devices in self.breaker_blocks.items():
             for device in sorted(devices - self.breakers.keys()):
@@ -61,12 +62,22 @@ class BlockTracker:
             lines |= {line for line in added_lines if free_nodes.intersection(self.line_nodes[line])}
             for line in lines & self.lines.keys():
                 check_condition(self.lines[line].is_bound_by(order), f"line {line} lost the block {order}")
+        for line in removed_lines:
+            if any(set(self.line_nodes[added]) == set(self.line_nodes[line]) for added in added_lines):
+                self.forget_line(line)
         self.check_new_blocks(self.breakers.values())
         self.check_new_blocks(self.lines.values())
         for device, breaker in self.breakers.items():
             self.breaker_blocks.setdefault(breaker.target, set()).add(device)
         for line, zone in self.lines.items():
             self.line_blocks.setdefault(zone.target, set()).add(line)
+
+    def forget_line(self, line: int) -> None:
+        """A line with the same ends has taken the bays and blocks of `line`, so later lines are in other bays."""
+        for lines in self.line_blocks.values():
+            lines.discard(line)
+        for devices in self.breaker_blocks.values():
+            devices -= {f"{line}@{node}" for node in self.line_nodes[line]}
 
     def read_targets(self, grid: PhysicalGrid, files: Iterable[StationFile]) -> None:
         self.breakers, self.lines, self.line_breakers = {}, {}, {}

@@ -30,6 +30,17 @@ void add_override_warnings(const Plan& plan, std::vector<std::string>& warnings)
                       zone.name, get_covering_zone(plan, bus).name));
     }
   }
+  for (const ZoneConfig& zone : plan.zones) {
+    const bool is_failure_zone = zone.kind == ZoneKind::breaker_failure;
+    if ((is_failure_zone || zone.kind == ZoneKind::dead_station) &&
+        std::max(zone.settings.trip_delay, zone.alternate_settings.value_or(zone.settings).trip_delay) > 0ms) {
+      warnings.insert(
+          warnings.begin(),
+          fmt::format(
+              R"(trip_delay_ms in the entry "{}" of zone_overrides has no effect, because that zone's timer is {})",
+              zone.name, is_failure_zone ? "its substation's breaker_failure_timeout_ms" : "dead_station_delay_ms"));
+    }
+  }
 }
 
 }  // namespace

@@ -269,8 +269,26 @@ PlantIndex index_previous_plant(const Plan& previous, const Plan& plan) {
 
 }  // namespace
 
-std::set<std::pair<ZoneId, ZoneId>> find_zone_successors(const Plan& previous, const Plan& plan) {
-  return SuccessorSearch(index_previous_plant(previous, plan), PlantIndex(plan)).zone_pairs;
+std::set<std::pair<ZoneId, ZoneId>> find_bay_moves(const Plan& previous, const Plan& plan) {
+  const PlantIndex previous_plant = index_previous_plant(previous, plan);
+  const PlantIndex revised_plant(plan);
+  const SuccessorSearch search(previous_plant, revised_plant);
+  SuccessorPairs<ZoneId> moves = search.zone_pairs;
+  std::erase_if(moves, [&](const auto& pair) {
+    if (!previous_plant.bus_breakers.contains(pair.first)) {
+      return true;
+    }
+    const auto is_in_zone = [&](TerminalId old_breaker, ZoneId bus_zone) {
+      const auto entry = revised_plant.bus_breakers.find(bus_zone);
+      return entry != revised_plant.bus_breakers.end() &&
+             is_any_continued(search.breaker_pairs, {old_breaker}, entry->second);
+    };
+    return std::ranges::none_of(previous_plant.bus_breakers.at(pair.first), [&](TerminalId old_breaker) {
+      return is_in_zone(old_breaker, pair.second) &&
+             (revised_plant.breakers.contains(old_breaker) || !is_in_zone(old_breaker, pair.first));
+    });
+  });
+  return moves;
 }
 
 void record_predecessors(const Plan& previous, Plan& plan) {

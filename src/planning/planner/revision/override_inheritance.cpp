@@ -84,11 +84,10 @@ void add_new_section_pairs(const Plan& previous, const Plan& plan, ZonePairs& pa
   }
   const auto old_zones = index_permanent_zones(previous);
   const auto zones = index_permanent_zones(plan);
-  for (const auto& [old_id, id] : find_zone_successors(previous, plan)) {
+  for (const auto& [old_id, id] : find_bay_moves(previous, plan)) {
     const ZoneConfig& old_zone = *old_zones.at(old_id);
     const ZoneConfig& zone = *zones.at(id);
-    if (zone.kind == ZoneKind::bus && old_zone.kind == ZoneKind::bus && !paired_zones.contains(zone.id) &&
-        continued_zones.contains(old_zone.id)) {
+    if (!paired_zones.contains(zone.id) && continued_zones.contains(old_zone.id)) {
       pairs.emplace(zone.id, old_zone.id);
     }
   }
