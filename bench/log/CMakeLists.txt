@@ -1,3 +1,5 @@
-add_executable(write_history write_history.cpp)
-set_target_properties(write_history PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bench)
-target_link_libraries(write_history PRIVATE wabp_config wabp_storage)
+foreach(program write_history write_old_log)
+  add_executable(${program} ${program}.cpp)
+  set_target_properties(${program} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bench)
+  target_link_libraries(${program} PRIVATE wabp_catalog wabp_protection wabp_storage)
+endforeach()

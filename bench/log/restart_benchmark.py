@@ -31,11 +31,12 @@ EVENTS = """
 """
 
 
-def wait_until(condition: Callable[[], object], interval_seconds: float = 0.02) -> None:
-    deadline = time.monotonic() + TIMEOUT_SECONDS
+def wait_until(condition: Callable[[], object], interval_seconds: float = 0.02,
+               timeout_seconds: float = TIMEOUT_SECONDS) -> None:
+    deadline = time.monotonic() + timeout_seconds
     while not condition():
         if time.monotonic() > deadline:
-            raise TimeoutError(f"the condition stayed false for {TIMEOUT_SECONDS} s")
+            raise TimeoutError(f"the condition stayed false for {timeout_seconds} s")
         time.sleep(interval_seconds)
 
 

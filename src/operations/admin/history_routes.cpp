@@ -38,6 +38,16 @@ std::optional<std::set<ZoneId>> parse_zones(const HttpRequest& request) {
   return zones;
 }
 
+CoverageQuery parse_coverage_query(const HttpRequest& request) {
+  const std::int64_t max_tick_count = CoverageQuery{}.ticks.until.time_since_epoch().count();
+  const std::int64_t from_ms = request.get_integer("coverage_from_ms", 0, 0, max_tick_count - 1);
+  const std::int64_t until_ms = request.get_integer("coverage_until_ms", max_tick_count, from_ms + 1, max_tick_count);
+  return {{Tick{from_ms * 1ms}, Tick{until_ms * 1ms}},
+          static_cast<std::size_t>(request.get_integer("coverage_series", INT32_MAX, 1, INT32_MAX)),
+          static_cast<std::uint64_t>(request.get_integer("coverage_sequence", 0, 0, INT64_MAX)),
+          request.get_integer("coverage_audit", 0, 0, 1) == 1};
+}
+
 HttpResponse list_decisions(const HistorySourceProvider& get_sources, const HttpRequest& request) {
   const auto limit = static_cast<std::size_t>(request.get_integer("limit", kDefaultLimit, 1, kMaxLimit));
   const std::vector<HistorySource> sources = get_sources(std::nullopt);
@@ -80,6 +90,10 @@ HttpRoute make_log_route(const HistorySource& source) {
     query.includes_local_entries = request.get_integer("local", 0, 0, 1) == 1;
     query.includes_coverage = request.get_integer("coverage", 0, 0, 1) == 1;
     query.zones = parse_zones(request);
+    query.coverage = parse_coverage_query(request);
+    query.subset =
+        static_cast<PageSubset>(request.get_integer("subset", 0, 0, to_underlying(PageSubset::ownership_orders)));
+    query.catalog = static_cast<CatalogHash>(request.get_integer("catalog", 0, INT64_MIN, INT64_MAX));
     return HttpResponse{.content_type = "application/octet-stream", .body = encode_log_page(source.read_page(query))};
   };
   return {serve_page, /*may_block=*/true};
@@ -90,10 +104,17 @@ std::string make_log_target(const PageQuery& query) {
   for (const ZoneId zone : query.zones.value_or(std::set<ZoneId>{})) {
     zones += fmt::format("{}-", to_underlying(zone));
   }
-  return fmt::format("{}?from_ms={}&until_ms={}&descending={:d}&local={:d}&coverage={:d}{}", kLogPath,
+  const CoverageQuery& coverage = query.coverage;
+  const std::string selection = fmt::format(
+      "&coverage_from_ms={}&coverage_until_ms={}&coverage_series={}&coverage_sequence={}"
+      "&coverage_audit={:d}&subset={}&catalog={}",
+      coverage.ticks.from.time_since_epoch().count(), coverage.ticks.until.time_since_epoch().count(),
+      coverage.max_series_count, coverage.last_sequence, coverage.is_for_audit, to_underlying(query.subset),
+      static_cast<std::int64_t>(query.catalog));
+  return fmt::format("{}?from_ms={}&until_ms={}&descending={:d}&local={:d}&coverage={:d}{}{}", kLogPath,
                      query.first.time_since_epoch().count(), query.last.time_since_epoch().count(),
-                     query.order == SortOrder::descending, query.includes_local_entries, query.includes_coverage,
-                     zones);
+                     query.order == SortOrder::descending, query.includes_local_entries, query.includes_coverage, zones,
+                     selection);
 }
 
 }  // namespace wabp

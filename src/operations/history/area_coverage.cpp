@@ -2,6 +2,7 @@
 
 #include "operations/history/legacy_coverage.hpp"
 #include "operations/history/repeated_coverage.hpp"
+#include "protection/rule/fault_rule.hpp"
 
 namespace wabp {
 namespace {
@@ -35,7 +36,7 @@ std::vector<CoverageGap> join_gaps(const std::vector<CoverageGap>& gaps) {
 }  // namespace
 
 void AreaCoverage::add_entries(std::span<const CoverageEntry> entries, NodeId master, Tick covered_until,
-                               Tick extended_entry_end) {
+                               Tick extended_entry_end, TickInterval ticks) {
   Tick latest_own_end;
   for (const CoverageEntry& entry : entries) {
     latest_own_end = entry.reporter == master ? std::max(latest_own_end, entry.until) : latest_own_end;
@@ -47,14 +48,18 @@ void AreaCoverage::add_entries(std::span<const CoverageEntry> entries, NodeId ma
     const bool is_extended = entry.reporter == master && entry.until == extended_end;
     add_entry(entry, misdated, is_extended ? std::max(entry.until, covered_until) : entry.until);
   }
-  for (const NodeGaps& node_gaps : {find_overwritten_gaps(entries), find_overwritten_restarts(entries),
-                                    boots.find_overwritten_outages(), boots.find_unverified_times()}) {
+  const auto add_gaps = [this](const NodeGaps& node_gaps, TickInterval range) {
     for (const auto& [substation, gaps] : node_gaps) {
       for (const TickInterval& gap : gaps) {
-        overwritten_gaps_[substation] += make_interval(gap.from, gap.until);
+        overwritten_gaps_[substation] +=
+            make_interval(std::max(gap.from, range.from), std::min(gap.until, range.until));
       }
     }
-  }
+  };
+  add_gaps(find_overwritten_gaps(entries), ticks);
+  add_gaps(find_overwritten_restarts(entries), ticks);
+  add_gaps(boots.find_overwritten_outages(), {Tick::min(), Tick::max()});
+  add_gaps(boots.find_unverified_times(), {Tick::min(), Tick::max()});
 }
 
 void AreaCoverage::add_entry(const CoverageEntry& entry, const MisdatedCoverage& misdated, Tick until) {
@@ -96,34 +101,42 @@ void AreaCoverage::add_entry(const CoverageEntry& entry, const MisdatedCoverage&
   }
 }
 
-void AreaCoverage::add_outage(NodeId substation, TickInterval ticks) {
-  outages_[substation] += make_interval(ticks.from, ticks.until);
+void AreaCoverage::add_outage(const RefusalEntry& entry, const TimingSettings& timing) {
+  if (!entry.is_outage()) {
+    return;
+  }
+  const Tick start = entry.refusal.window.start;
+  const TickInterval ticks{
+      start, to_tick((entry.is_interval() ? entry.time - get_deferral_time(timing) : start) + timing.window_length)};
+  outages_[entry.reporter] += make_interval(ticks.from, ticks.until);
   // Such a log does not show whether the masters ran meanwhile.
   outages_[kMasterServiceId] += make_interval(ticks.from, ticks.until);
   legacy_ticks_ += make_interval(ticks.from, ticks.until);
   end_ = std::max(end_.value_or(ticks.until), ticks.until);
 }
 
-TickSet AreaCoverage::find_covered_ticks(NodeId substation) const {
+TickSet AreaCoverage::find_covered_ticks(NodeId substation, TickInterval range) const {
   if (substation == kOwnOrdersId) {
-    return find_covered_ticks(kMasterServiceId) + own_orders_.find_running_ticks();
+    return find_covered_ticks(kMasterServiceId, range) + own_orders_.find_running_ticks();
   }
-  TickSet ticks = legacy_ticks_ - make_interval(service_start_, Tick::max());
-  if (const auto outage = outages_.find(substation); outage != outages_.end()) {
-    ticks -= outage->second;
-  }
-  if (const auto covered = covered_ticks_.find(substation); covered != covered_ticks_.end()) {
-    ticks += covered->second;
-  }
+  // The operator & would copy the whole set first.
+  const auto clip_ticks = [&](const TickSet& ticks) {
+    TickSet clipped;
+    boost::icl::add_intersection(clipped, ticks, make_interval(range.from, range.until));
+    return clipped;
+  };
+  const auto find_ticks = [&](const std::map<NodeId, TickSet>& sets, NodeId id) {
+    const auto found = sets.find(id);
+    return found == sets.end() ? TickSet() : clip_ticks(found->second);
+  };
+  TickSet ticks = clip_ticks(legacy_ticks_) - make_interval(service_start_, Tick::max());
+  ticks -= find_ticks(outages_, substation);
+  ticks += find_ticks(covered_ticks_, substation);
   if (substation == kMasterServiceId) {
     ticks += own_orders_.find_complete_ticks();
   }
-  if (const auto revoked = covered_ticks_.find(kRevokedCoverageId); revoked != covered_ticks_.end()) {
-    ticks -= revoked->second;
-  }
-  if (const auto gaps = overwritten_gaps_.find(substation); gaps != overwritten_gaps_.end()) {
-    ticks -= gaps->second;
-  }
+  ticks -= find_ticks(covered_ticks_, kRevokedCoverageId);
+  ticks -= find_ticks(overwritten_gaps_, substation);
   return ticks;
 }
 
@@ -143,7 +156,7 @@ bool AreaCoverage::is_covered_by_masters(NodeId substation, TickInterval ticks) 
   const auto interval = make_interval(ticks.from, ticks.until);
   TickSet covered;
   for (const auto& [master, master_ticks] : masters->second) {
-    covered += master_ticks & interval;
+    boost::icl::add_intersection(covered, master_ticks, interval);
   }
   return boost::icl::contains(covered, interval) && !is_invalidated(substation, ticks);
 }
@@ -162,11 +175,15 @@ bool AreaCoverage::has_executions_of(NodeId substation, TickInterval ticks) cons
          is_covered_by_masters(substation, {ticks.from, ticks.until + 1ms});
 }
 
+Tick AreaCoverage::get_latest_start() const {
+  return service_start_ == Tick::max() ? Tick::max() : service_start_ + kMaxStartupTime;
+}
+
 std::optional<Tick> AreaCoverage::find_start(const std::set<NodeId>& substations) const {
   std::optional<Tick> latest_start;
-  Tick start = service_start_ == Tick::max() ? Tick::max() : service_start_ + kMaxStartupTime;
+  Tick start = get_latest_start();
   for (const NodeId substation : substations) {
-    if (const TickSet ticks = find_covered_ticks(substation); !ticks.empty()) {
+    if (const TickSet ticks = find_covered_ticks(substation, {Tick::min(), Tick::max()}); !ticks.empty()) {
       latest_start = std::max(latest_start.value_or(Tick::min()), Tick{ticks.begin()->lower() * 1ms});
       start = std::min(start, Tick{ticks.begin()->upper() * 1ms});
     }
@@ -185,7 +202,8 @@ std::optional<Tick> AreaCoverage::find_start(const std::set<NodeId>& substations
 std::vector<CoverageGap> AreaCoverage::find_gaps(const std::set<NodeId>& substations, TickInterval range) const {
   std::vector<CoverageGap> gaps;
   for (const NodeId substation : substations) {
-    for (const auto& interval : TickSet(make_interval(range.from, range.until)) - find_covered_ticks(substation)) {
+    for (const auto& interval :
+         TickSet(make_interval(range.from, range.until)) - find_covered_ticks(substation, range)) {
       gaps.push_back({{Tick{interval.lower() * 1ms}, Tick{interval.upper() * 1ms}}, {substation}});
     }
   }

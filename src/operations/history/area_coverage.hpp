@@ -4,6 +4,7 @@
 #include <optional>
 #include <set>
 
+#include "common/core/config.hpp"
 #include "common/core/log_entry.hpp"
 #include "operations/history/misdated_coverage.hpp"
 #include "operations/history/own_order_coverage.hpp"
@@ -21,11 +22,11 @@ struct CoverageGap {
 class AreaCoverage {
  public:
   /// Adds the entries of the log of `master`. Its own ones that end at `extended_entry_end`, by default those that end
-  /// last, hold until `covered_until`, if that is later.
+  /// last, hold until `covered_until`, if that is later. They are all that the coverage of `ticks` depends on.
   void add_entries(std::span<const CoverageEntry> entries, NodeId master, Tick covered_until,
-                   Tick extended_entry_end = {});
-  /// Adds a time that `substation` refused as its own outage, as releases up to 0.4.0 did.
-  void add_outage(NodeId substation, TickInterval ticks);
+                   Tick extended_entry_end = {}, TickInterval ticks = {Tick::min(), Tick::max()});
+  /// Adds the time of `entry` if a substation refused it as its own outage, as releases up to 0.4.0 did.
+  void add_outage(const RefusalEntry& entry, const TimingSettings& timing);
   /// Adds evidence that a master of the area ran at `tick`.
   void add_activity(Tick tick) { first_activity_ = std::min(first_activity_, tick); }
   /// Notes that `master` began to hold authority at `tick`.
@@ -34,6 +35,8 @@ class AreaCoverage {
   /// Returns where the history of `substations` starts, or nullopt if nothing is known of it. The nodes of a new area
   /// start one after another, so that is when the last was first covered, unless there is a sign of earlier service.
   std::optional<Tick> find_start(const std::set<NodeId>& substations) const;
+  /// Returns the latest result that find_start() can have, which depends on no later coverage.
+  Tick get_latest_start() const;
   /// Returns the end of the latest entry that a master wrote; nullopt if there is none.
   std::optional<Tick> find_end() const { return end_; }
   /// Returns the gaps of `substations` inside `range`, newest first. Gaps with about the same start and end are joined.
@@ -57,7 +60,7 @@ class AreaCoverage {
 
  private:
   void add_entry(const CoverageEntry& entry, const MisdatedCoverage& misdated, Tick until);
-  TickSet find_covered_ticks(NodeId substation) const;
+  TickSet find_covered_ticks(NodeId substation, TickInterval range) const;
   /// Returns whether a clock step has revoked or overwritten the coverage of `substation` at any of `ticks`.
   bool is_invalidated(NodeId substation, TickInterval ticks) const;
 

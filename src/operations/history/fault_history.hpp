@@ -21,6 +21,8 @@ struct FaultHistory {
   bool may_lack_decision = false;
   /// Of each log that has one of `entries`. They are of several areas if the zone was moving between them.
   std::set<const AreaCatalog*> source_catalogs;
+  /// Keeps a logged `catalog` alive.
+  std::shared_ptr<const AreaCatalog> catalog_owner;
 
   /// Also knows the masters of the other areas in `source_catalogs`.
   std::string get_node_name(NodeId node) const {

@@ -188,7 +188,7 @@ bool has_final_result(const FaultHistory& fault, const TargetResult& result) {
 }
 
 OrderedJson describe_completeness(const MergedHistory& history, std::size_t gap_limit) {
-  std::vector<AreaGap> gaps = history.find_gaps();
+  std::vector<AreaGap> gaps = history.find_gaps(gap_limit);
   const std::optional<TickInterval> checked = history.find_checked_range();
   OrderedJson description = {{"complete", history.are_logs_merged() && checked && gaps.empty()},
                              {"logs_merged", history.are_logs_merged()},

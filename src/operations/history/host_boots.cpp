@@ -8,6 +8,11 @@ HostBoots::HostBoots(std::span<const CoverageEntry> entries) {
   // By master and boot id, and then by process start and boot time.
   std::map<std::pair<NodeId, Tick>, std::map<std::pair<Tick, Tick>, ClockSegment>> boot_segments;
   for (const CoverageEntry& entry : entries) {
+    for (const auto& [substation, from] : entry.substations) {
+      if (is_covered_substation(substation)) {
+        members_.insert(substation);
+      }
+    }
     const std::optional<Tick> boot_id = find_member_start(entry, kHostBootId);
     const std::optional<Tick> boot_time = find_member_start(entry, kHostBootTimeId);
     const std::optional<Tick> process_start = find_member_start(entry, kMasterServiceId);
@@ -22,7 +27,6 @@ HostBoots::HostBoots(std::span<const CoverageEntry> entries) {
     segment.synchronized_from = find_member_start(entry, kSynchronizedId).value_or(segment.synchronized_from);
     for (const auto& [substation, from] : entry.substations) {
       if (is_covered_substation(substation)) {
-        members_.insert(substation);
         Tick& first_tick = segment.first_ticks.try_emplace(substation, from).first->second;
         first_tick = std::min(first_tick, from);
       }

@@ -11,7 +11,7 @@ namespace wabp {
 /// docs/internals/clocks.md.
 class HostBoots {
  public:
-  /// `entries` are all of one log. Those without kHostBootId are ignored.
+  /// `entries` are all of one log. Those without kHostBootId date nothing.
   explicit HostBoots(std::span<const CoverageEntry> entries);
 
   /// Returns the time that each forward step between two processes of one boot skipped, less what later steps undid.

@@ -3,9 +3,21 @@
 #include <optional>
 #include <set>
 
-#include "platform/storage/sqlite_log_store.hpp"
+#include "operations/history/coverage_selection.hpp"
 
 namespace wabp {
+
+/// Asks for a part of the entries at kCatalogKey or kReplayKey. A log without a summary gives all of them.
+enum class PageSubset : std::uint8_t {
+  all,
+  /// The uses of the catalogs of which the log has every part, and a CatalogEntry without bytes for each such catalog
+  /// that has no use. If the log has any part, there is at least one; a `part_count` of 0 marks an incomplete catalog.
+  catalog_list,
+  /// The parts of PageQuery::catalog.
+  catalog,
+  /// The orders for which sets_ownership() holds.
+  ownership_orders,
+};
 
 /// Selects the windows that start from `first` through `last`.
 struct PageQuery {
@@ -14,11 +26,15 @@ struct PageQuery {
   SortOrder order = SortOrder::ascending;
   /// Adds the entries that are not replicated, and the rejected orders.
   bool includes_local_entries = false;
-  /// Adds every CoverageEntry that is not superseded and the result of read_legacy_coverage(), whatever their time.
+  /// Adds the entries that `coverage` selects: at most every CoverageEntry that is not superseded, and the result of
+  /// read_legacy_coverage().
   bool includes_coverage = false;
   /// Of the other zones, only the refusals are included, and so are the epochs. Releases up to 0.4.0 logged an outage
   /// as refusals.
   std::optional<std::set<ZoneId>> zones;
+  CoverageQuery coverage;
+  PageSubset subset = PageSubset::all;
+  CatalogHash catalog{};
 };
 
 struct PageEntry {
@@ -33,6 +49,8 @@ struct LogPage {
   std::vector<PageEntry> entries;
   /// The tick at which the next page starts, if there is one.
   std::optional<Tick> next_tick;
+  /// See CoverageSelection::ticks. Unset if the page has all coverage, or none.
+  std::optional<TickInterval> coverage_ticks;
 };
 
 /// Throws StoreError.

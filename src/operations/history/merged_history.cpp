@@ -2,7 +2,6 @@
 
 #include <fmt/core.h>
 #include <algorithm>
-#include <unordered_map>
 
 #include "operations/history/decision_record.hpp"
 #include "operations/history/text_formats.hpp"
@@ -15,8 +14,10 @@ namespace {
 /// The gaps in this time before and after a window's start concern its fault.
 constexpr auto kFaultLeadTime = 500ms;
 constexpr auto kFaultLagTime = 1500ms;
-/// A running master has logged its coverage of any earlier time.
-constexpr auto kMaxCoverageDelay = 3s;
+/// A row depends on no coverage from this long before its window, or after the context of its refusals.
+constexpr auto kCoverageMargin = 1s;
+/// find_gaps() first reads the catalogs of this many starts of masters, and then of twice as many each time.
+constexpr std::size_t kFirstStartCount = 4;
 /// An order has the time of the operator's clock.
 constexpr auto kOrderTimeTolerance = 1s;
 
@@ -39,29 +40,19 @@ PageQuery make_context_query(PageQuery query, const FaultGrouper& grouper, const
   return query;
 }
 
-/// Returns the time that `entry`, an outage refusal, covers.
-TickInterval get_outage_ticks(const RefusalEntry& entry, const TimingSettings& timing) {
-  const Tick start = entry.refusal.window.start;
-  return {start,
-          to_tick((entry.is_interval() ? entry.time - get_deferral_time(timing) : start) + timing.window_length)};
-}
-
-std::set<NodeId> list_zone_substations(const AreaCatalog& catalog,
-                                       const std::function<bool(const ZoneConfig&)>& is_selected) {
-  std::set<NodeId> substations;
-  for (const ZoneConfig& zone : catalog.get_master().zones) {
-    if (is_selected(zone)) {
-      std::ranges::transform(zone.terminals, std::inserter(substations, substations.end()), &ZoneTerminal::substation);
-      if (zone.dead_station) {
-        std::ranges::transform(zone.breakers, std::inserter(substations, substations.end()), &ZoneTerminal::substation);
-      }
-    }
-  }
-  return substations;
-}
-
 void include_tick(TickInterval& interval, Tick tick) {
   interval = {std::min(interval.from, tick), std::max(interval.until, tick + 1ms)};
+}
+
+/// `gaps` are those from `from` on. Returns whether they are more than `limit`, and the `limit` that end last begin so
+/// long after `from` that no earlier coverage can change them.
+bool has_latest_gaps(const std::vector<AreaGap>& gaps, Tick from, std::size_t limit) {
+  std::vector<TickInterval> intervals;
+  std::ranges::transform(gaps, std::back_inserter(intervals), [](const AreaGap& item) { return item.gap.ticks; });
+  std::ranges::stable_sort(intervals, std::greater(), &TickInterval::until);
+  return intervals.size() > limit && intervals[limit].until > from + kCoverageMargin &&
+         std::ranges::all_of(std::span(intervals).first(limit),
+                             [&](TickInterval ticks) { return ticks.from > from + kCoverageMargin; });
 }
 
 /// Merges what each area has logged about one window. Every area of a substation gets the refusals of a zone that has
@@ -99,10 +90,11 @@ MergedHistory::MergedHistory(const std::vector<HistorySource>& sources, const Pa
       has_fixed_start_(query.first > PageQuery{}.first),
       has_fixed_end_(query.last != PageQuery{}.last) {
   for (const HistorySource& source : sources) {
+    const auto reader = std::make_shared<LogReader>(source, errors_);
     try {
-      open_source(source);
+      open_source(reader);
     } catch (const std::runtime_error& error) {
-      add_error(source, error.what());
+      reader->mark_failed(error.what());
     }
   }
   for (Cursor& cursor : cursors_) {
@@ -125,50 +117,54 @@ MergedHistory::MergedHistory(const std::vector<HistorySource>& sources, const Wi
   select_zones([id = window.zone](const ZoneConfig& zone) { return zone.id == id; });
 }
 
-void MergedHistory::open_source(const HistorySource& source) {
+void MergedHistory::open_source(const std::shared_ptr<LogReader>& reader) {
+  const HistorySource& source = reader->get_source();
   requires_zone_records_ |= source.has_retired_area;
-  Area& area = areas_.try_emplace(source.catalog->get_area().id, Area{source.catalog}).first->second;
+  const AreaId id = source.catalog->get_area().id;
+  Area& area = (areas_.contains(id) ? areas_.find(id) : areas_.emplace(id, Area{source.catalog}).first)->second;
   // Asked first, because a merge that ends after the page is read says nothing about the page.
   const std::optional<MasterProgress> progress = source.query_progress();
+  const TickInterval coverage_ticks = get_coverage_context(context_query_.first, context_query_.last);
+  CoverageLoader coverage_loader(reader, progress, area.coverage, coverage_ticks.from);
   PageQuery query = context_query_;
   query.includes_coverage = true;
-  const LogPage page = source.read_page(query);
-  catalogs_.try_emplace(source.catalog->get_area().id, *source.catalog).first->second.read_catalogs(source.read_page);
-  Cursor cursor{.source = source,
-                .entry_count = page.state.end.entry_count,
+  query.coverage = coverage_loader.make_query(coverage_ticks.until);
+  const LogPage page = reader->read_page(query);
+  area.catalogs.read_catalogs(reader);
+  if (reader->has_failed()) {
+    return;
+  }
+  Cursor cursor{.reader = reader,
+                .coverage_loader = std::move(coverage_loader),
                 .is_confirmed_complete = page.state.is_history_complete && progress && progress->is_log_complete,
                 .has_unconfirmed_flag = page.state.is_history_complete && !progress,
                 .is_offline = !progress};
   load_page(cursor, page);
+  cursor.coverage_loader.add_first_page(page, cursor.is_confirmed_complete && !area.catalogs.has_logged_catalog());
   cursors_.push_back(std::move(cursor));
-  FaultHistory coverage;
-  for (const PageEntry& entry : page.entries) {
-    if (entry.bytes.front() == CoverageEntry::kTypeCode) {
-      coverage.entries.insert(entry.bytes);
-    }
-  }
-  std::vector<CoverageEntry> entries = coverage.get_entries<CoverageEntry>();
-  std::erase_if(entries, [&](const CoverageEntry& entry) {
-    return entry.area != source.catalog->get_area().id && entry.reporter != kLegacyPeriodId;
-  });
-  // A working master without a catalog is of release 0.4.0 or earlier, so its period continues.
-  if (cursors_.back().is_confirmed_complete && entries.size() == 1 && entries[0].reporter == kLegacyPeriodId &&
-      get_catalogs(source.catalog->get_area().id).list_catalogs().size() == 1) {
-    entries[0].until = std::max(entries[0].until, progress->time);
-  }
-  area.coverage.add_entries(entries, source.catalog->get_master().id, progress ? progress->covered_until : Tick{},
-                            progress ? progress->extended_entry_end : Tick{});
   if (progress) {
     area.master_time = std::min(area.master_time.value_or(progress->time), progress->time);
     area.has_released_zone |= progress->has_released_zone;
   }
 }
 
+TickInterval MergedHistory::get_coverage_context(Tick first, Tick last) const {
+  return {first - kCoverageMargin, last + peer_filter_.get_context_length() + kCoverageMargin};
+}
+
+void MergedHistory::load_coverage(AreaId area, TickInterval ticks) const {
+  for (const Cursor& cursor : cursors_) {
+    if (cursor.get_area_id() == area) {
+      cursor.coverage_loader.load_ticks(ticks);
+    }
+  }
+}
+
 void MergedHistory::read_uncovered_entries(Cursor& cursor) {
-  Area& area = areas_.at(cursor.source.catalog->get_area().id);
+  Area& area = areas_.at(cursor.get_area_id());
   const auto read_outermost_page = [&](const PageQuery& query) {
     LogEntry entry;
-    for (const PageEntry& page_entry : read_next_page(cursor, query).entries) {
+    for (const PageEntry& page_entry : cursor.reader->read_page(query).entries) {
       if (!decode_entry(page_entry.bytes, entry)) {
         continue;
       }
@@ -191,13 +187,14 @@ void MergedHistory::read_uncovered_entries(Cursor& cursor) {
 
 void MergedHistory::select_rows(const std::set<ZoneId>& zones) {
   row_zones_ = zones;
+  queried_zones_.insert(zones.begin(), zones.end());
   for (Cursor& cursor : cursors_) {
     cursor.zones = zones;
     // The row of a dead-station stage includes refusals of other zones.
-    for (const AreaCatalog* catalog : get_catalogs(cursor.source.catalog->get_area().id).list_catalogs()) {
-      for (const ZoneConfig& zone : catalog->get_master().zones) {
-        if (zone.dead_station) {
-          cursor.zones->insert(zone.id);
+    for (const CatalogOutline* outline : get_catalogs(cursor.get_area_id()).list_catalogs()) {
+      for (const ZoneConfig* zone : outline->get_zones()) {
+        if (zone->dead_station) {
+          cursor.zones->insert(zone->id);
         }
       }
     }
@@ -208,8 +205,9 @@ void MergedHistory::select_orders() {
   selects_orders_ = true;
   LogEntry entry;
   for (Cursor& cursor : cursors_) {
-    AreaCoverage& coverage = areas_.at(cursor.source.catalog->get_area().id).coverage;
-    for (const PageEntry& page_entry : read_next_page(cursor, {kReplayKey.tick, kReplayKey.tick}).entries) {
+    cursor.coverage_loader.load_audit_coverage();
+    AreaCoverage& coverage = areas_.at(cursor.get_area_id()).coverage;
+    for (const PageEntry& page_entry : cursor.reader->read_page({kReplayKey.tick, kReplayKey.tick}).entries) {
       if (decode_entry(page_entry.bytes, entry) && std::holds_alternative<OrderEntry>(entry)) {
         coverage.add_activity(to_tick(std::get<OrderEntry>(entry).signed_order.order.issued_at) + kOrderTimeTolerance);
       }
@@ -217,30 +215,10 @@ void MergedHistory::select_orders() {
   }
 }
 
-LogPage MergedHistory::read_next_page(Cursor& cursor, const PageQuery& query) {
-  try {
-    if (!cursor.has_failed) {
-      LogPage page = cursor.source.read_page(query);
-      if (page.state.end.entry_count < std::exchange(cursor.entry_count, page.state.end.entry_count)) {
-        throw StoreError("the log was replaced during the query");
-      }
-      return page;
-    }
-  } catch (const std::runtime_error& error) {
-    cursor.has_failed = true;
-    add_error(cursor.source, error.what());
-  }
-  return {};
-}
-
-void MergedHistory::add_error(const HistorySource& source, std::string_view message) {
-  errors_.push_back(fmt::format("cannot read the log of {}: {}", source.catalog->get_master().name, message));
-}
-
 std::vector<const MergedHistory::Cursor*> MergedHistory::find_intact_cursors(AreaId area) const {
   std::vector<const Cursor*> cursors;
   for (const Cursor& cursor : cursors_) {
-    if (!cursor.has_failed && cursor.source.catalog->get_area().id == area) {
+    if (!cursor.reader->has_failed() && cursor.get_area_id() == area) {
       cursors.push_back(&cursor);
     }
   }
@@ -270,31 +248,28 @@ std::vector<std::string> MergedHistory::list_offline_logs() const {
   std::vector<std::string> names;
   for (const Cursor& cursor : cursors_) {
     if (cursor.is_offline) {
-      names.push_back(cursor.source.catalog->get_master().name);
+      names.push_back(cursor.reader->get_catalog().get_master().name);
     }
   }
   return names;
 }
 
-std::vector<std::pair<TickInterval, const AreaCatalog*>> MergedHistory::list_periods(const Area& area,
-                                                                                     TickInterval range) const {
-  const auto catalogs = catalogs_.find(area.catalog->get_area().id);
-  return catalogs != catalogs_.end() ? catalogs->second.list_periods(range)
-                                     : CatalogHistory(*area.catalog).list_periods(range);
-}
-
 std::optional<Tick> MergedHistory::find_history_start(const Area& area) const {
-  const AreaCatalog& first_catalog = *list_periods(area, {}).front().second;
-  return area.coverage.find_start(selects_orders_
-                                      ? std::set{kMasterServiceId}
-                                      : list_zone_substations(first_catalog, [](const ZoneConfig&) { return true; }));
+  if (selects_orders_) {
+    return area.coverage.find_start({kMasterServiceId});
+  }
+  load_coverage(area.catalog->get_area().id, {Tick{}, area.coverage.get_latest_start()});
+  return area.coverage.find_start(
+      list_zone_substations(area.catalogs.find_used_catalog({}).get_zones(), [](const ZoneConfig&) { return true; }));
 }
 
 TickInterval MergedHistory::find_range(const Area& area) const {
-  const Tick start = std::min(find_history_start(area).value_or(Tick::max()), area.window_starts.from);
+  const Tick start = has_fixed_start_ || query_.first >= area.coverage.get_latest_start()
+                         ? query_.first
+                         : std::min(find_history_start(area).value_or(Tick::max()), area.window_starts.from);
   const Tick end = std::max({area.coverage.find_end().value_or(Tick::min()), area.window_starts.until,
                              area.master_time ? *area.master_time - kMaxCoverageDelay : Tick::min()});
-  const TickInterval range{has_fixed_start_ ? query_.first : std::max(start, query_.first),
+  const TickInterval range{std::max(start, query_.first),
                            has_fixed_end_ ? query_.last + 1ms : std::min(end, query_.last + 1ms)};
   return range.is_empty() ? TickInterval{} : range;
 }
@@ -311,135 +286,77 @@ std::optional<TickInterval> MergedHistory::find_checked_range() const {
   return areas_.empty() ? std::nullopt : std::optional(checked);
 }
 
-std::map<ZoneId, Tick> MergedHistory::find_moved_zones() const {
-  std::map<ZoneId, Tick> moved_zones;
-  if (areas_.size() < 2 || selects_orders_) {
-    return moved_zones;
-  }
-  std::unordered_map<ZoneId, std::pair<AreaId, Tick>> first_records;
+std::vector<AreaGap> MergedHistory::list_gaps(Tick from) const {
+  std::map<AreaId, const CatalogHistory*> catalogs;
   for (const auto& [id, area] : areas_) {
-    auto periods = list_periods(area, {PageQuery{}.first, PageQuery{}.last});
-    periods.push_back({{Tick::max(), Tick::max()}, area.catalog});
-    for (const auto& [ticks, catalog] : periods) {
-      for (const ZoneConfig& zone : catalog->get_master().zones) {
-        auto& [first_area, first_tick] = first_records.try_emplace(zone.id, id, ticks.from).first->second;
-        first_tick = std::min(first_tick, ticks.from);
-        if (first_area != id) {
-          moved_zones[zone.id] = first_tick;
-        }
-      }
-    }
+    catalogs[id] = &area.catalogs;
   }
-  return moved_zones;
-}
-
-bool MergedHistory::has_unread_former_area(const ZoneConfig& zone) const {
-  const auto is_read = [this](const FormerArea& former) { return areas_.contains(former.area); };
-  // A zone that got a new id with its move names only its own area.
-  const auto is_cataloged = [this](const ZonePredecessor& predecessor) {
-    return std::ranges::any_of(catalogs_, [&](const auto& area) {
-      return std::ranges::any_of(area.second.list_catalogs(), [&](const AreaCatalog* catalog) {
-        return catalog->find_zone(predecessor.zone) != nullptr;
-      });
-    });
-  };
-  return zone.former_areas && !(std::ranges::all_of(*zone.former_areas, is_read) &&
-                                std::ranges::all_of(zone.get_predecessors(), is_cataloged));
-}
-
-std::vector<const AreaCatalog*> MergedHistory::list_later_catalogs(const Area& area, Tick tick) const {
-  std::vector<const AreaCatalog*> catalogs{area.catalog};
-  for (const auto& [ticks, catalog] : list_periods(area, {tick, PageQuery{}.last})) {
-    catalogs.push_back(catalog);
-  }
-  return catalogs;
-}
-
-std::vector<AreaGap> MergedHistory::find_unrecorded_zones(const Area& area,
-                                                          const std::map<ZoneId, Tick>& moved_zones) const {
-  const TickInterval range = find_range(area);
-  std::set<Tick> ends;
-  for (const auto& [id, other_area] : areas_) {
-    for (const auto& [ticks, catalog] : list_periods(other_area, range)) {
-      ends.insert(ticks.until);
-    }
-  }
+  CatalogGapFinder finder(std::move(catalogs), is_zone_selected_, requires_zone_records_, !selects_orders_);
   std::vector<AreaGap> gaps;
-  Tick start = range.from;
-  for (const Tick end : ends) {
-    const TickInterval period{std::exchange(start, end), end};
-    std::vector<const AreaCatalog*> used_catalogs;
-    for (const auto& [id, other_area] : areas_) {
-      used_catalogs.push_back(list_periods(other_area, period).back().second);
-    }
-    std::set<ZoneId> listed_zones;
-    for (const AreaCatalog* catalog : list_later_catalogs(area, period.until)) {
-      std::set<NodeId> substations = list_zone_substations(*catalog, [&](const ZoneConfig& zone) {
-        const auto moved = moved_zones.find(zone.id);
-        const bool has_moved = moved != moved_zones.end() && moved->second <= period.from;
-        const auto has_zone = [&](const AreaCatalog* used) { return used->find_zone(zone.id) != nullptr; };
-        return ((catalog == area.catalog && (requires_zone_records_ || has_moved)) || has_unread_former_area(zone)) &&
-               is_zone_selected_(zone) && std::ranges::none_of(used_catalogs, has_zone) &&
-               listed_zones.insert(zone.id).second;
-      });
-      if (!period.is_empty() && !substations.empty()) {
-        gaps.push_back({catalog, {period, std::move(substations)}});
-      }
-    }
-  }
-  return gaps;
-}
-
-std::vector<AreaGap> MergedHistory::find_gaps_before_catalog_changes(const Area& area) const {
-  const TickInterval range = find_range(area);
-  const auto periods = list_periods(area, {range.from, PageQuery{}.last});
-  std::vector<AreaGap> gaps;
-  for (std::size_t index = 1; index < periods.size() && periods[index - 1].first.from < range.until; ++index) {
-    const auto& [ticks, catalog] = periods[index - 1];
-    const std::vector<CoverageGap> outages = area.coverage.find_master_outages(ticks);
-    // A master logs its catalog's use a moment after its service begins.
-    if (outages.empty() || outages.front().ticks.until + kMaxCoverageDelay < ticks.until ||
-        outages.front().ticks.from >= range.until) {
+  for (const auto& [id, area] : areas_) {
+    TickInterval range = find_range(area);
+    range.from = std::max(range.from, from);
+    if (range.is_empty()) {
       continue;
     }
-    std::set<NodeId> added_substations = list_zone_substations(*periods[index].second, is_zone_selected_);
-    for (const NodeId substation : list_zone_substations(*catalog, is_zone_selected_)) {
-      added_substations.erase(substation);
-    }
-    const TickInterval outage{outages.front().ticks.from, std::min(ticks.until, range.until)};
-    for (CoverageGap& gap : area.coverage.find_gaps(added_substations, outage)) {
-      gaps.push_back({periods[index].second, std::move(gap)});
-    }
-  }
-  return gaps;
-}
-
-std::vector<AreaGap> MergedHistory::find_gaps() const {
-  const std::map<ZoneId, Tick> moved_zones = find_moved_zones();
-  std::vector<AreaGap> gaps;
-  for (const auto& [id, area] : areas_) {
-    for (const auto& [ticks, catalog] : list_periods(area, find_range(area))) {
+    for (const auto& [ticks, outline] : area.catalogs.list_periods(range)) {
       const auto nodes =
-          selects_orders_ ? std::set{kMasterServiceId} : list_zone_substations(*catalog, is_zone_selected_);
+          selects_orders_ ? std::set{kMasterServiceId} : list_zone_substations(outline->get_zones(), is_zone_selected_);
       for (CoverageGap& gap : area.coverage.find_gaps(nodes, ticks)) {
         gap.substations.erase(kMasterServiceId);
-        gaps.push_back({catalog, std::move(gap)});
+        gaps.push_back({&outline->get_header(), std::move(gap)});
       }
     }
     if (!selects_orders_) {
-      std::ranges::move(find_gaps_before_catalog_changes(area), std::back_inserter(gaps));
+      std::ranges::move(finder.find_gaps_before_changes(id, area.coverage, range), std::back_inserter(gaps));
     }
-    std::ranges::move(find_unrecorded_zones(area, moved_zones), std::back_inserter(gaps));
+    std::ranges::move(finder.find_unrecorded_zones(id, range), std::back_inserter(gaps));
+    if (!queried_zones_.empty()) {
+      std::ranges::move(finder.find_departed_zones(id, range, queried_zones_, load_ownership(area)),
+                        std::back_inserter(gaps));
+    }
   }
   std::ranges::stable_sort(gaps, std::greater(), [](const AreaGap& item) { return item.gap.ticks.from; });
   return gaps;
 }
 
+Tick MergedHistory::find_loaded_start(std::size_t start_count) const {
+  Tick loaded_start;
+  for (const Cursor& cursor : cursors_) {
+    const Area& area = areas_.at(cursor.get_area_id());
+    const TickInterval range = find_range(area);
+    const Tick start = std::max(cursor.coverage_loader.find_loaded_start(range.until),
+                                area.catalogs.find_earlier_start(range.until, start_count));
+    loaded_start = start > range.from && !range.is_empty() ? std::max(loaded_start, start) : loaded_start;
+  }
+  return loaded_start;
+}
+
+std::vector<AreaGap> MergedHistory::find_gaps(std::size_t limit) const {
+  constexpr int kMaxDoublingCount = 32;
+  for (int doubling_count = 0; limit != SIZE_MAX && doubling_count < kMaxDoublingCount; ++doubling_count) {
+    const Tick from = find_loaded_start(kFirstStartCount << doubling_count);
+    if (std::vector<AreaGap> gaps = list_gaps(from); from == Tick{} || has_latest_gaps(gaps, from, limit)) {
+      return gaps;
+    }
+    for (const Cursor& cursor : cursors_) {
+      const TickInterval range = find_range(areas_.at(cursor.get_area_id()));
+      if (cursor.coverage_loader.find_loaded_start(range.until) >= from) {
+        cursor.coverage_loader.load_ticks(range, std::size_t{1} << doubling_count);
+      }
+    }
+  }
+  for (const auto& [id, area] : areas_) {
+    load_coverage(id, find_range(area));
+  }
+  return list_gaps(Tick{});
+}
+
 std::vector<HistorySource> MergedHistory::get_readable_sources() {
   std::vector<HistorySource> sources;
   for (Cursor& cursor : cursors_) {
-    sources.push_back(cursor.source);
-    sources.back().read_page = [this, &cursor](const PageQuery& query) { return read_next_page(cursor, query); };
+    sources.push_back(cursor.reader->get_source());
+    sources.back().read_page = std::bind_front(&LogReader::read_page, cursor.reader);
   }
   return sources;
 }
@@ -460,31 +377,37 @@ std::optional<FaultHistory> MergedHistory::read_fault() {
   if (cursors.size() > 1) {
     fault.is_saved = fault.decision_copy_count > 1;
   }
-  fault.catalog = &get_catalogs(area).find_fault_catalog(fault.window, fault.entries);
+  fault.catalog_owner = get_catalogs(area).find_fault_catalog(fault.window, fault.entries);
+  fault.catalog = fault.catalog_owner.get();
   fault.may_lack_decision = is_unconfirmed_refusal(fault, areas_.at(area)) || may_lack_owner(fault, areas_.at(area));
   return fault;
 }
 
-bool MergedHistory::may_lack_owner(const FaultHistory& fault, Area& area) {
+const ZoneOwnershipHistory& MergedHistory::load_ownership(const Area& area) const {
+  if (!area.ownership) {
+    const PageQuery query{.first = kReplayKey.tick, .last = kReplayKey.tick, .subset = PageSubset::ownership_orders};
+    area.ownership.emplace();
+    for (const Cursor* cursor : find_intact_cursors(area.catalog->get_area().id)) {
+      area.ownership->add_orders(cursor->reader->read_page(query), cursor->get_area_id());
+    }
+  }
+  return *area.ownership;
+}
+
+bool MergedHistory::may_lack_owner(const FaultHistory& fault, const Area& area) const {
   const AreaConfig& config = area.catalog->get_area();
   const ZoneConfig* zone = fault.catalog->find_zone(fault.window.zone);
   if (fault.decision_copy_count > 0 || zone == nullptr || areas_.size() > 1) {
     return false;
   }
-  // A log may have very many orders, so they are read only if the zone can have moved.
+  // A log without a summary gives all its orders, so they are read only if the zone can have moved.
   const ZoneConfig* present_zone = area.catalog->find_zone(zone->id);
   if (!zone->ownership_id && present_zone != nullptr && !present_zone->ownership_id && area.master_time &&
       !area.has_released_zone) {
     return false;
   }
-  if (!area.ownership) {
-    area.ownership.emplace();
-    for (Cursor& cursor : cursors_) {
-      area.ownership->add_orders(read_next_page(cursor, {kReplayKey.tick, kReplayKey.tick}), config.id);
-    }
-  }
   const Tick close_tick = to_tick(get_window_close_time(fault.window, zone->settings, config.timing));
-  return !area.ownership->is_owned(*zone, {fault.window.start, close_tick});
+  return !load_ownership(area).is_owned(*zone, {fault.window.start, close_tick});
 }
 
 bool MergedHistory::is_unconfirmed_refusal(const FaultHistory& fault, const Area& area) const {
@@ -492,9 +415,9 @@ bool MergedHistory::is_unconfirmed_refusal(const FaultHistory& fault, const Area
   std::set<NodeId> unread_masters(config.masters.begin(), config.masters.end());
   std::set<NodeId> stopped_masters;
   for (const Cursor* cursor : find_intact_cursors(config.id)) {
-    unread_masters.erase(cursor->source.catalog->get_master().id);
+    unread_masters.erase(cursor->reader->get_catalog().get_master().id);
     if (cursor->is_offline) {
-      stopped_masters.insert(cursor->source.catalog->get_master().id);
+      stopped_masters.insert(cursor->reader->get_catalog().get_master().id);
     }
   }
   return may_lack_decision(fault, area.coverage, unread_masters) ||
@@ -514,16 +437,17 @@ void MergedHistory::load_page(Cursor& cursor, const LogPage& page) {
     if (!decode_entry(page_entry.bytes, entry)) {
       throw StoreError("the log has an entry format that this version cannot read");
     }
-    const AreaConfig& area = cursor.source.catalog->get_area();
-    if (const auto* refusal = std::get_if<RefusalEntry>(&entry); refusal != nullptr && refusal->is_outage()) {
-      areas_.at(area.id).coverage.add_outage(refusal->reporter, get_outage_ticks(*refusal, area.timing));
+    const AreaConfig& area = cursor.reader->get_catalog().get_area();
+    if (const auto* refusal = std::get_if<RefusalEntry>(&entry); refusal != nullptr) {
+      areas_.at(area.id).coverage.add_outage(*refusal, area.timing);
     }
     if (const auto* epoch = std::get_if<EpochEntry>(&entry); epoch != nullptr && is_master(area, epoch->node)) {
       areas_.at(area.id).coverage.add_term_start(epoch->node, to_tick(epoch->time));
     } else if (const Window* window = get_window(entry)) {
-      FaultHistory& fault = faults.try_emplace(*window, FaultHistory{cursor.source.catalog, *window}).first->second;
+      FaultHistory& fault =
+          faults.try_emplace(*window, FaultHistory{&cursor.reader->get_catalog(), *window}).first->second;
       fault.entries.insert(page_entry.bytes);
-      fault.source_catalogs.insert(cursor.source.catalog);
+      fault.source_catalogs.insert(&cursor.reader->get_catalog());
       if (get_decision(entry) != nullptr) {
         fault.decision_copy_count = 1;
         fault.is_saved |= page_entry.is_saved;
@@ -543,7 +467,7 @@ std::optional<FaultHistory> MergedHistory::merge_next_window() {
       PageQuery query = context_query_;
       query.zones = cursor.zones;
       (query.order == SortOrder::ascending ? query.first : query.last) = *cursor.next_tick;
-      load_page(cursor, read_next_page(cursor, query));
+      load_page(cursor, cursor.reader->read_page(query));
     }
     if (!cursor.windows.empty() && (next == nullptr || is_before(cursor.windows.front().window, next->window))) {
       next = &cursor.windows.front();
@@ -556,7 +480,7 @@ std::optional<FaultHistory> MergedHistory::merge_next_window() {
   std::map<AreaId, FaultHistory> area_windows;
   for (Cursor& cursor : cursors_) {
     if (!cursor.windows.empty() && cursor.windows.front().window == window) {
-      const AreaCatalog* catalog = cursor.source.catalog;
+      const AreaCatalog* catalog = &cursor.reader->get_catalog();
       FaultHistory& merged =
           area_windows.try_emplace(catalog->get_area().id, FaultHistory{catalog, window}).first->second;
       // One master of an area may have newer files than the other.
@@ -572,6 +496,10 @@ std::optional<FaultHistory> MergedHistory::merge_next_window() {
 
 std::optional<FaultHistory> MergedHistory::read_next_window() {
   while (std::optional<FaultHistory> window = merge_next_window()) {
+    if (std::ranges::any_of(window->entries,
+                            [](const ByteVector& bytes) { return bytes.front() == RefusalEntry::kTypeCode; })) {
+      load_coverage(window->catalog->get_area().id, get_coverage_context(window->window.start, window->window.start));
+    }
     if (window->window != requested_window_) {
       erase_superseded_refusals(*window, areas_.at(window->catalog->get_area().id).coverage);
     }
@@ -587,7 +515,7 @@ std::optional<FaultHistory> MergedHistory::read_filtered_window() {
     const AreaConfig& area = window.catalog->get_area();
     // A log that has failed may have given its coverage without the reports.
     const auto has_failed = [&](const Cursor& cursor) {
-      return cursor.has_failed && cursor.source.catalog->get_area().id == area.id;
+      return cursor.reader->has_failed() && cursor.get_area_id() == area.id;
     };
     return window.window != requested_window_ &&
            is_observed_by_peer(entry, area, areas_.at(area.id).coverage, get_catalogs(area.id)) &&

@@ -28,18 +28,26 @@ NameOrId::NameOrId(std::string_view text) {
 }
 
 std::set<ZoneId> match_zones(const std::string& text, const std::set<const AreaCatalog*>& catalogs) {
+  std::vector<const ZoneConfig*> zones;
+  for (const AreaCatalog* catalog : catalogs) {
+    for (const ZoneConfig& zone : catalog->get_master().zones) {
+      zones.push_back(&zone);
+    }
+  }
+  return match_zones(text, zones);
+}
+
+std::set<ZoneId> match_zones(const std::string& text, const std::vector<const ZoneConfig*>& zones) {
   const NameOrId selector(text);
   std::set<ZoneId> name_matches;
   const ZoneConfig* id_match = nullptr;
   const ZoneConfig* numbered_branch = nullptr;
-  for (const AreaCatalog* catalog : catalogs) {
-    for (const ZoneConfig& zone : catalog->get_master().zones) {
-      if (selector.name == zone.name) {
-        name_matches.insert(zone.id);
-      }
-      id_match = selector.id == to_underlying(zone.id) ? &zone : id_match;
-      numbered_branch = is_numbered_branch(zone) ? &zone : numbered_branch;
+  for (const ZoneConfig* zone : zones) {
+    if (selector.name == zone->name) {
+      name_matches.insert(zone->id);
     }
+    id_match = selector.id == to_underlying(zone->id) ? zone : id_match;
+    numbered_branch = is_numbered_branch(*zone) ? zone : numbered_branch;
   }
   if (!name_matches.empty() || id_match == nullptr) {
     return name_matches;

@@ -17,5 +17,6 @@ struct NameOrId {
 /// Returns the zones that have the name `text` in one of `catalogs`, or else the one with that id. Throws InputError
 /// for a bare number that is no name, if other lines or transformers have numbers as names.
 std::set<ZoneId> match_zones(const std::string& text, const std::set<const AreaCatalog*>& catalogs);
+std::set<ZoneId> match_zones(const std::string& text, const std::vector<const ZoneConfig*>& zones);
 
 }  // namespace wabp

@@ -41,16 +41,17 @@ bool is_observed_by_peer(const RefusalEntry& entry, const AreaConfig& area, cons
   }
   // During a grid change, one master may lack the zone or one of its terminals.
   const NodeId peer = get_peer_master(area, entry.reporter);
-  const AreaCatalog* own_catalog = catalogs.find_master_catalog(entry.reporter, window.start);
-  const AreaCatalog* peer_catalog = catalogs.find_master_catalog(peer, window.start);
+  const CatalogOutline* own_catalog = catalogs.find_master_catalog(entry.reporter, window.start);
+  const CatalogOutline* peer_catalog = catalogs.find_master_catalog(peer, window.start);
   const ZoneConfig* zone = own_catalog != nullptr ? own_catalog->find_zone(window.zone) : nullptr;
   const ZoneConfig* peer_zone = peer_catalog != nullptr ? peer_catalog->find_zone(window.zone) : nullptr;
   if (zone == nullptr || peer_zone == nullptr || zone->terminals != peer_zone->terminals) {
     return false;
   }
   // The refusal of a longer gap in the records starts kMaxBridgedGap before its end.
-  const TickInterval ticks{to_tick(window.start - kMaxBridgedGap),
-                           to_tick(get_window_close_time(window, zone->settings, own_catalog->get_area().timing))};
+  const TickInterval ticks{
+      to_tick(window.start - kMaxBridgedGap),
+      to_tick(get_window_close_time(window, zone->settings, own_catalog->get_header().get_area().timing))};
   // Coverage bridges short gaps, in which releases up to 0.7.0 missed a fault that ended within the trip delay.
   return coverage.has_reports_of(peer, ticks) &&
          (peer_zone->settings.trip_delay == 0ms || coverage.is_covered_by(peer, kDelayedFaultsId, ticks)) &&

@@ -2,7 +2,8 @@
 
 #include <zstd.h>
 #include <algorithm>
-#include <set>
+#include <cstring>
+#include <unordered_set>
 
 #include "common/core/errors.hpp"
 #include "platform/catalog/identity_check.hpp"
@@ -29,6 +30,17 @@ std::string decompress_text(const ByteVector& bytes) {
   return text;
 }
 
+Catalog parse_catalog(const std::string& text) {
+  try {
+    const toml::table document = parse_toml_text(text, "catalog");
+    Catalog catalog;
+    TomlTableReader(document).read_members(catalog);
+    return catalog;
+  } catch (const InputError& error) {
+    throw StoreError(fmt::format("the log has a catalog that this version cannot read: {}", error.what()));
+  }
+}
+
 /// Both masters of an area may use one log.
 std::string describe_log_owner(const Catalog& catalog) {
   if (catalog.area) {
@@ -48,29 +60,38 @@ std::optional<std::string> find_log_conflict(const Catalog& current, const std::
   if (stored_parts.empty()) {
     return find_uncataloged_log_conflict(current.plan_id);
   }
-  std::vector<Catalog> catalogs;
+  CatalogPool pool;
+  std::vector<PooledCatalog> catalogs;
   for (const auto& [hash, bytes] : join_catalog_parts(stored_parts)) {
-    catalogs.push_back(decode_catalog(bytes));
+    catalogs.push_back(pool.decode_catalog(bytes));
   }
-  for (const Catalog& stored : catalogs) {
+  // By plan_id. The conflict of a zone does not depend on the other zones of its catalog.
+  std::map<std::optional<std::string>, std::unordered_set<const ZoneConfig*>> accepted_zones;
+  for (const PooledCatalog& stored : catalogs) {
+    auto& accepted = accepted_zones[stored.header->plan_id];
+    PooledCatalog unchecked = stored;
+    std::erase_if(unchecked.zones, [&](const ZoneConfig* zone) { return accepted.contains(zone); });
     // Once a log has been accepted under the current plan, that plan's revisions keep the meaning of its ids.
-    const auto has_accepted = [&](const Catalog& other) {
-      return stored.plan_id != current.plan_id && other.plan_id == current.plan_id &&
-             !find_identity_conflict(stored, other);
+    const auto has_accepted = [&](const PooledCatalog& other) {
+      return stored.header->plan_id != current.plan_id && other.header->plan_id == current.plan_id &&
+             !find_identity_conflict(stored.make_copy(), other.make_copy());
     };
-    if (auto conflict = find_identity_conflict(stored, current);
-        conflict && std::ranges::none_of(catalogs, has_accepted)) {
+    auto conflict = find_identity_conflict(unchecked.make_copy(), current);
+    if (!conflict) {
+      accepted.insert(unchecked.zones.begin(), unchecked.zones.end());
+    } else if (std::ranges::none_of(catalogs, has_accepted)) {
       return conflict;
     }
   }
   const std::string owner = describe_log_owner(current);
-  const auto has_same_owner = [&](const Catalog& stored) {
-    const bool lacks_substation_id = !stored.area && !current.area && (stored.zones.empty() || current.zones.empty());
-    return lacks_substation_id || describe_log_owner(stored) == owner;
+  const auto has_same_owner = [&](const PooledCatalog& stored) {
+    const bool lacks_substation_id =
+        !stored.header->area && !current.area && (stored.zones.empty() || current.zones.empty());
+    return lacks_substation_id || describe_log_owner(stored.make_copy()) == owner;
   };
   if (!catalogs.empty() && std::ranges::none_of(catalogs, has_same_owner)) {
-    return fmt::format("this log is from {}, but the configuration is that of {}", describe_log_owner(catalogs.front()),
-                       owner);
+    return fmt::format("this log is from {}, but the configuration is that of {}",
+                       describe_log_owner(catalogs.front().make_copy()), owner);
   }
   return std::nullopt;
 }
@@ -139,15 +160,48 @@ ByteVector encode_catalog(const Catalog& catalog) {
   return bytes;
 }
 
-Catalog decode_catalog(const ByteVector& bytes) {
-  try {
-    const toml::table document = parse_toml_text(decompress_text(bytes), "catalog");
-    Catalog catalog;
-    TomlTableReader(document).read_members(catalog);
-    return catalog;
-  } catch (const InputError& error) {
-    throw StoreError(fmt::format("the log has a catalog that this version cannot read: {}", error.what()));
+Catalog decode_catalog(const ByteVector& bytes) { return parse_catalog(decompress_text(bytes)); }
+
+Catalog PooledCatalog::make_copy() const {
+  Catalog catalog = *header;
+  catalog.zones.reserve(zones.size());
+  for (const ZoneConfig* zone : zones) {
+    catalog.zones.push_back(*zone);
   }
+  return catalog;
+}
+
+PooledCatalog CatalogPool::decode_catalog(const ByteVector& bytes) {
+  // Every release writes the zones last, and escapes the line breaks in strings.
+  constexpr std::string_view kZoneHeading = "\n[[zones]]\n";
+  const std::string text = decompress_text(bytes);
+  std::string_view rest = text;
+  const auto take_section = [&] {
+    const auto* next = rest.empty() ? nullptr
+                                    : static_cast<const char*>(::memmem(rest.data() + 1, rest.size() - 1,
+                                                                        kZoneHeading.data(), kZoneHeading.size()));
+    const std::string_view section = rest.substr(0, next != nullptr ? next - rest.data() : rest.size());
+    rest.remove_prefix(section.size());
+    return section;
+  };
+  const std::string_view header_text = rest.starts_with(kZoneHeading) ? std::string_view() : take_section();
+  if (!headers_.contains(header_text)) {
+    const std::string& key = texts_.emplace_back(header_text);
+    headers_.emplace(key, parse_catalog(key));
+  }
+  PooledCatalog catalog{&headers_.at(header_text)};
+  while (!rest.empty()) {
+    const std::string_view section = take_section();
+    auto zones = zones_.find(section);
+    if (zones == zones_.end()) {
+      const std::string& key = texts_.emplace_back(section);
+      zones = zones_.emplace(key, parse_catalog(key).zones).first;
+    }
+    for (const ZoneConfig& zone : zones->second) {
+      catalog.zones.push_back(&zone);
+    }
+  }
+  return catalog;
 }
 
 }  // namespace wabp

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <deque>
 #include <map>
+#include <unordered_map>
 
 #include "platform/config/daemon_config.hpp"
 #include "protocol/replication/log_catalog.hpp"
@@ -35,5 +37,27 @@ std::map<CatalogHash, ByteVector> join_catalog_parts(const std::vector<CatalogEn
 ByteVector encode_catalog(const Catalog& catalog);
 /// Throws StoreError.
 Catalog decode_catalog(const ByteVector& bytes);
+
+/// A catalog whose parts belong to a CatalogPool.
+struct PooledCatalog {
+  /// Without zones.
+  const Catalog* header = nullptr;
+  std::vector<const ZoneConfig*> zones;
+
+  Catalog make_copy() const;
+};
+
+/// Decodes the catalogs of one log. Most of their zones are equal, so it parses and stores each distinct one once.
+class CatalogPool {
+ public:
+  /// The result is valid while the pool exists. Throws StoreError.
+  PooledCatalog decode_catalog(const ByteVector& bytes);
+
+ private:
+  /// The storage of the maps' keys.
+  std::deque<std::string> texts_;
+  std::unordered_map<std::string_view, Catalog> headers_;
+  std::unordered_map<std::string_view, std::vector<ZoneConfig>> zones_;
+};
 
 }  // namespace wabp

@@ -10,7 +10,8 @@ namespace {
 
 constexpr int kInstructionsPerCancellationCheck = 1000;
 
-void check_integrity(SqliteDatabase database, std::atomic<bool>* is_cancelled) {
+void check_integrity(SqliteDatabase database, IntegrityCheck::ContentCheck check_content,
+                     std::atomic<bool>* is_cancelled) {
   sqlite3_progress_handler(
       database.get_handle(), kInstructionsPerCancellationCheck,
       [](void* flag) { return static_cast<std::atomic<bool>*>(flag)->load() ? 1 : 0; }, is_cancelled);
@@ -23,13 +24,14 @@ void check_integrity(SqliteDatabase database, std::atomic<bool>* is_cancelled) {
     }
     return false;
   });
+  check_content(database);
 }
 
 }  // namespace
 
-IntegrityCheck::IntegrityCheck(SqliteDatabase database, int cache_size_kib) {
+IntegrityCheck::IntegrityCheck(SqliteDatabase database, int cache_size_kib, ContentCheck check_content) {
   database.set_cache_size(cache_size_kib);
-  result_ = std::async(std::launch::async, check_integrity, std::move(database), &is_cancelled_);
+  result_ = std::async(std::launch::async, check_integrity, std::move(database), check_content, &is_cancelled_);
 }
 
 bool IntegrityCheck::poll_result() const {

@@ -10,8 +10,11 @@ namespace wabp {
 /// Runs SQLite's integrity check in a thread of its own, because it cannot be divided and would delay commits.
 class IntegrityCheck {
  public:
-  /// This process must have the file of `database` open for writing during the object's lifetime.
-  IntegrityCheck(SqliteDatabase database, int cache_size_kib);
+  using ContentCheck = void (*)(const SqliteDatabase&);
+
+  /// This process must have the file of `database` open for writing during the object's lifetime. `check_content` runs
+  /// last, on the same snapshot.
+  IntegrityCheck(SqliteDatabase database, int cache_size_kib, ContentCheck check_content);
   ~IntegrityCheck() { is_cancelled_ = true; }
 
   /// Returns whether the check has ended. Throws CorruptionError if it found damage, and StoreError if it failed.

@@ -6,9 +6,10 @@
 
 #include "platform/storage/entry_scanner.hpp"
 #include "platform/storage/integrity_check.hpp"
-#include "platform/storage/stored_format.hpp"
+#include "platform/storage/log_summary.hpp"
 #include "platform/storage/wal_check.hpp"
 #include "protocol/replication/log_appender.hpp"
+#include "protocol/replication/log_contents.hpp"
 
 namespace wabp {
 namespace {
@@ -16,6 +17,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr Duration kMaxProbeInterval = 10min;
+/// Delays a commit by about 0.1 s at most.
+constexpr std::uint64_t kMigratedRecordsPerCommit = 2000;
 
 constexpr const char* kSetUpSql = R"(
   PRAGMA page_size = 4096;
@@ -28,6 +31,8 @@ constexpr const char* kSetUpSql = R"(
   CREATE TABLE IF NOT EXISTS records (sequence INTEGER PRIMARY KEY, digest INTEGER, decision_count INTEGER,
       tick INTEGER, zone INTEGER, entry_hash INTEGER, decision_hash INTEGER, entry BLOB);
   CREATE INDEX IF NOT EXISTS records_by_key ON records (tick, zone, entry_hash, decision_hash);
+  CREATE TABLE IF NOT EXISTS summaries (kind INTEGER, major INTEGER, minor INTEGER, checksum INTEGER, value BLOB,
+      PRIMARY KEY (kind, major, minor)) WITHOUT ROWID;
   COMMIT)";
 
 constexpr std::string_view kSelectRecordsSql =
@@ -49,6 +54,41 @@ void visit_records(SqliteStatement& statement, const LogStore::RecordVisitor& vi
         return visitor(record);
       },
       parameters...);
+}
+
+template <class... Parameters>
+std::vector<IndexRow> select_index_rows(SqliteStatement& statement, const Parameters&... parameters) {
+  std::vector<IndexRow> rows;
+  statement.for_each_row(
+      [&] {
+        rows.push_back({statement.get_integer(0), statement.get_integer(1), statement.get_integer(2)});
+        return true;
+      },
+      parameters...);
+  return rows;
+}
+
+LogState read_state(const SqliteDatabase& database, SummaryState& summary) {
+  // One statement, so that both values come from one snapshot.
+  SqliteStatement select(database, "SELECT (SELECT value FROM state), (SELECT max(sequence) FROM records)");
+  LogState state;
+  select.for_each_row([&] {
+    state = select.get_blob(0).empty() ? LogState{} : decode_state_blob(select.get_blob(0), summary);
+    if (state.end.entry_count != select.get_integer(1)) {
+      throw CorruptionError(fmt::format("the log's state counts {} records, but the last record is {}",
+                                        state.end.entry_count, select.get_integer(1)));
+    }
+    return false;
+  });
+  return state;
+}
+
+void verify_summary(const SqliteDatabase& snapshot) {
+  SummaryState summary;
+  read_state(snapshot, summary);
+  if (summary.end.entry_count > 0) {
+    SummaryTable(snapshot, summary.digest).verify_digest();
+  }
 }
 
 std::uint64_t to_column_value(Tick tick) { return static_cast<std::uint64_t>(tick.time_since_epoch().count()); }
@@ -73,10 +113,17 @@ struct SqliteLogStore::Connection {
   SqliteStatement select_records{database, fmt::format("{} WHERE sequence >= ? ORDER BY sequence", kSelectRecordsSql)};
   SqliteStatement select_rows{database,
                               "SELECT sequence, entry_hash, decision_hash FROM records WHERE tick = ? AND zone = ?"};
+  SqliteStatement select_entry_rows{
+      database,
+      "SELECT sequence, entry_hash, decision_hash FROM records WHERE tick = ? AND zone = ? AND entry_hash = ?"};
   SqliteStatement insert_record{database, "INSERT INTO records VALUES (?, ?, ?, ?, ?, ?, ?, ?)"};
   // SQLite neither writes nor syncs a row that is replaced by an equal one; commit_count makes every commit sync.
   SqliteStatement replace_state{
       database, "REPLACE INTO state VALUES (1, ?, (SELECT ifnull(max(commit_count), 0) + 1 FROM state))"};
+  std::optional<SqliteStatement> select_last_records;
+  /// Including the uncommitted records.
+  std::uint64_t record_count = 0;
+  std::optional<LogSummary> summary;
   std::optional<IntegrityCheck> integrity_check;
 };
 
@@ -247,7 +294,7 @@ void SqliteLogStore::start_structure_check() {
   // The check of the records that follows must read the files too.
   connection_->database.execute_sql("PRAGMA shrink_memory");
   try {
-    connection_->integrity_check.emplace(open_beside_writer(), cache_size_kib_);
+    connection_->integrity_check.emplace(open_beside_writer(), cache_size_kib_, verify_summary);
   } catch (const CorruptionError&) {
     check_file_identities();
     throw;
@@ -290,19 +337,10 @@ LogState SqliteLogStore::open_connection(AccessMode mode) {
     database.execute_sql(kSetUpSql);
   }
   connection_ = std::make_unique<Connection>(std::move(database));
-
-  // One statement, so that both values come from one snapshot.
-  SqliteStatement select(connection_->database,
-                         "SELECT (SELECT value FROM state), (SELECT max(sequence) FROM records)");
-  LogState state;
-  select.for_each_row([&] {
-    state = select.get_blob(0).empty() ? LogState{} : decode_state_blob(select.get_blob(0));
-    if (state.end.entry_count != select.get_integer(1)) {
-      throw CorruptionError(fmt::format("the log's state counts {} records, but the last record is {}",
-                                        state.end.entry_count, select.get_integer(1)));
-    }
-    return false;
-  });
+  SummaryState summary;
+  LogState state = read_state(connection_->database, summary);
+  connection_->record_count = state.end.entry_count;
+  connection_->summary.emplace(connection_->database, summary);
   return state;
 }
 
@@ -352,29 +390,81 @@ void SqliteLogStore::read_last_records_of_ticks(Tick first, Tick last,
   }
 }
 
-std::vector<IndexRow> SqliteLogStore::find_rows(IndexKey key) {
-  std::vector<IndexRow> rows;
-  SqliteStatement& statement = connection_->select_rows;
-  statement.for_each_row(
-      [&] {
-        rows.push_back({statement.get_integer(0), statement.get_integer(1), statement.get_integer(2)});
-        return true;
-      },
-      to_column_value(key.tick), to_underlying(key.zone));
-  return rows;
+void SqliteLogStore::read_last_records_of_tick(Tick tick, std::uint64_t last_sequence,
+                                               const std::function<void(const LogRecord&)>& visitor) {
+  std::optional<SqliteStatement>& statement = connection_->select_last_records;
+  if (!statement) {
+    statement.emplace(
+        connection_->database,
+        fmt::format("{0} WHERE {1} AND zone = (SELECT zone FROM records WHERE {1} ORDER BY zone DESC LIMIT 1)",
+                    kSelectRecordsSql, "tick = ?1 AND +sequence <= ?2"));
+  }
+  const auto visit_record = [&](const LogRecord& record) {
+    visitor(record);
+    return true;
+  };
+  visit_records(*statement, visit_record, to_column_value(tick), last_sequence);
 }
 
-void SqliteLogStore::begin_transaction() { connection_->database.execute_sql("BEGIN IMMEDIATE"); }
+std::vector<IndexRow> SqliteLogStore::find_rows(IndexKey key) {
+  return select_index_rows(connection_->select_rows, to_column_value(key.tick), to_underlying(key.zone));
+}
+
+std::vector<IndexRow> SqliteLogStore::find_entry_rows(IndexKey key, std::uint64_t entry_hash) {
+  return select_index_rows(connection_->select_entry_rows, to_column_value(key.tick), to_underlying(key.zone),
+                           entry_hash);
+}
+
+bool SqliteLogStore::is_migrating() { return connection_->summary->get_end().entry_count != connection_->record_count; }
+
+LogSummary* SqliteLogStore::find_summary() {
+  return is_migrating() || connection_->record_count == 0 ? nullptr : &*connection_->summary;
+}
+
+std::optional<std::vector<std::uint64_t>> SqliteLogStore::find_latest_order_sequences() {
+  LogSummary* summary = find_summary();
+  return summary != nullptr ? std::optional(summary->list_latest_orders()) : std::nullopt;
+}
+
+void SqliteLogStore::begin_transaction() {
+  connection_->database.execute_sql("BEGIN IMMEDIATE");
+  // An earlier release may have appended records since the rows were written.
+  if (connection_->summary->get_end().entry_count == 0) {
+    connection_->database.execute_sql("DELETE FROM summaries");
+  }
+}
 
 void SqliteLogStore::append_record(const LogRecord& record) {
   encode_entry_blob(record, blob_);
   connection_->insert_record.execute_update(record.position.entry_count, record.position.digest, record.decision_count,
                                             to_column_value(record.key.tick), to_underlying(record.key.zone),
                                             record.entry_hash, record.decision_hash, blob_);
+  if (!is_migrating()) {
+    connection_->summary->add_record(record, *this);
+  }
+  connection_->record_count = record.position.entry_count;
+}
+
+void SqliteLogStore::migrate_records() {
+  LogSummary& summary = *connection_->summary;
+  const LogPosition start = summary.get_end();
+  // The summary reads other records, which would reset the statement that visits these.
+  std::vector<std::pair<LogRecord, ByteVector>> records;
+  read_verified_records(
+      *this, start, std::min(connection_->record_count, start.entry_count + kMigratedRecordsPerCommit),
+      [&](const LogRecord& record) {
+        records.emplace_back(record, ByteVector(record.entry_bytes.begin(), record.entry_bytes.end()));
+        return true;
+      });
+  for (auto& [record, entry_bytes] : records) {
+    record.entry_bytes = entry_bytes;
+    summary.add_record(record, *this);
+  }
 }
 
 void SqliteLogStore::start_commit(const LogState& state, Timestamp /*now*/) {
-  connection_->replace_state.execute_update(encode_state_blob(state));
+  migrate_records();
+  connection_->replace_state.execute_update(encode_state_blob(state, connection_->summary->flush_rows()));
   connection_->database.execute_sql("COMMIT");
   versions_ = check_file_identities();
 }

@@ -5,14 +5,12 @@
 
 #include "platform/storage/entry_scanner.hpp"
 #include "platform/storage/log_files.hpp"
-#include "platform/storage/sqlite_database.hpp"
+#include "platform/storage/summary_table.hpp"
 #include "protocol/replication/log_store.hpp"
 
 namespace wabp {
 
-class SqliteDatabase;
-
-enum class SortOrder : std::uint8_t { ascending, descending };
+class LogSummary;
 
 /// The log in a data directory. Its commits block until they are durable.
 class SqliteLogStore : public LogStore {
@@ -31,6 +29,9 @@ class SqliteLogStore : public LogStore {
   bool poll_structure_check() final;
   void read_records(std::uint64_t first_sequence, const RecordVisitor& visitor) final;
   std::vector<IndexRow> find_rows(IndexKey key) final;
+  std::vector<IndexRow> find_entry_rows(IndexKey key, std::uint64_t entry_hash) final;
+  std::optional<std::vector<std::uint64_t>> find_latest_order_sequences() final;
+  bool is_migrating() final;
   void begin_transaction() final;
   void append_record(const LogRecord& record) final;
   void start_commit(const LogState& state, Timestamp now) final;
@@ -40,6 +41,12 @@ class SqliteLogStore : public LogStore {
   void read_tick_range(Tick first, Tick last, SortOrder order, const RecordVisitor& visitor);
   /// For each tick of a key from `first` through `last`, visits the records with the highest zone.
   void read_last_records_of_ticks(Tick first, Tick last, const std::function<void(const LogRecord&)>& visitor);
+
+  /// Visits the records with the highest zone among those up to `last_sequence` whose keys have `tick`.
+  void read_last_records_of_tick(Tick tick, std::uint64_t last_sequence,
+                                 const std::function<void(const LogRecord&)>& visitor);
+  /// Returns nullptr while the log is empty, or the summary lacks some of its records.
+  LogSummary* find_summary();
 
   const std::filesystem::path& get_directory() const { return data_directory_; }
   /// False if this reader has no locks and a writer has changed the files since open_log().
@@ -62,6 +69,8 @@ class SqliteLogStore : public LogStore {
   /// Sets `data_directory_` to the directory's current path, and returns the versions of the files there.
   LogFileVersions locate_files();
   LogFileVersions check_file_identities();
+  /// Adds a bounded number of records to the summary.
+  void migrate_records();
   void salvage_entries(LogState& state);
 
   std::filesystem::path data_directory_;

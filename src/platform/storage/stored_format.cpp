@@ -75,16 +75,24 @@ bool decode_entry_blob(ByteSpan bytes, LogRecord& record) {
   return true;
 }
 
-ByteVector encode_state_blob(const LogState& state) {
+ByteVector encode_state_blob(const LogState& state, const std::optional<SummaryState>& summary) {
   ByteVector blob;
   append_encoded(blob, kLogFormatVersion);
   for_each_state_field(state, [&](const auto& field) { write_state_field(blob, field); });
   write_state_field(blob, state.highest_epochs);
+  if (summary) {
+    append_encoded(blob, *summary);
+  }
   append_encoded(blob, compute_log_hash(blob));
   return blob;
 }
 
 LogState decode_state_blob(ByteSpan blob) {
+  SummaryState summary;
+  return decode_state_blob(blob, summary);
+}
+
+LogState decode_state_blob(ByteSpan blob, SummaryState& summary) {
   const ByteSpan body = blob.first(blob.size() - std::min(blob.size(), sizeof(std::uint64_t)));
   if (Decoder(blob.subspan(body.size())).read_value<std::uint64_t>() != compute_log_hash(body)) {
     throw CorruptionError("the log's state has a wrong checksum");
@@ -102,6 +110,10 @@ LogState decode_state_blob(ByteSpan blob) {
   }
   if (!decoder.is_valid()) {
     throw CorruptionError("the log's state is malformed");
+  }
+  decoder.read(summary);
+  if (!decoder.is_valid() || summary.version != SummaryState::kVersion) {
+    summary = {};
   }
   return state;
 }

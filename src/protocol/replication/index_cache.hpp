@@ -11,8 +11,12 @@ class IndexCache {
  public:
   explicit IndexCache(LogStore& store) : store_(store) {}
 
-  /// The caller adds the row of each record that it appends. Valid until the next call.
-  std::vector<IndexRow>& find_rows(IndexKey key) {
+  /// Returns the rows of `key`. Of a key without a window, which any number of entries may share, it returns only those
+  /// with `entry_hash`. The caller adds the row of each record that it appends. Valid until the next call.
+  std::vector<IndexRow>& find_rows(IndexKey key, std::uint64_t entry_hash) {
+    if (key.tick < Tick{}) {
+      return entry_rows_ = store_.find_entry_rows(key, entry_hash);
+    }
     if (rows_.size() >= kMaxKeyCount) {
       rows_.clear();
     }
@@ -28,6 +32,7 @@ class IndexCache {
 
   LogStore& store_;
   std::map<IndexKey, std::vector<IndexRow>> rows_;
+  std::vector<IndexRow> entry_rows_;
 };
 
 }  // namespace wabp

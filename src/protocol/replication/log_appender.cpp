@@ -22,7 +22,8 @@ bool LogAppender::lacks_entry(ByteSpan entry_bytes) {
     return false;
   }
   entry_hash_ = compute_log_hash(entry_bytes);
-  return std::ranges::count(index_.find_rows(get_index_key(entry_)), entry_hash_, &IndexRow::entry_hash) == 0;
+  rows_ = &index_.find_rows(get_index_key(entry_), entry_hash_);
+  return std::ranges::count(*rows_, entry_hash_, &IndexRow::entry_hash) == 0;
 }
 
 const LogEntry* LogAppender::append_entry(ByteSpan entry_bytes) {
@@ -30,17 +31,16 @@ const LogEntry* LogAppender::append_entry(ByteSpan entry_bytes) {
     return nullptr;
   }
   LogRecord record{.key = get_index_key(entry_), .entry_hash = entry_hash_, .entry_bytes = entry_bytes};
-  std::vector<IndexRow>& rows = index_.find_rows(record.key);
   if (const Decision* decision = get_decision(entry_)) {
     record.decision_hash = compute_decision_hash(*decision);
-    count_decision(record.decision_hash, rows);
+    count_decision(record.decision_hash, *rows_);
     state_.latest_decision_tick = std::max(state_.latest_decision_tick, decision->window.start);
   }
   state_.end = advance_position(state_.end, record.entry_hash);
   record.position = state_.end;
   record.decision_count = state_.decision_count;
   store_.append_record(record);
-  rows.push_back(record.get_index_row());
+  rows_->push_back(record.get_index_row());
   return &entry_;
 }
 

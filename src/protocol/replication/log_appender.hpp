@@ -30,6 +30,8 @@ class LogAppender {
   LogEntry entry_;
   std::uint64_t entry_hash_ = 0;
   IndexCache index_{store_};
+  /// The result of `index_` for `entry_`.
+  std::vector<IndexRow>* rows_ = nullptr;
 };
 
 }  // namespace wabp

@@ -7,14 +7,13 @@
 namespace wabp {
 
 bool check_stored_catalogs(LogStore& store, const LogState& state, const LogCatalog& catalog, bool was_salvaged) {
-  const std::vector<IndexRow> rows = store.find_rows(kCatalogKey);
   if (std::ranges::all_of(catalog.parts, [&](const CatalogEntry& part) {
-        return std::ranges::count(rows, compute_log_hash(encode_entry(part)), &IndexRow::entry_hash) > 0;
+        return !store.find_entry_rows(kCatalogKey, compute_log_hash(encode_entry(part))).empty();
       })) {
     return true;
   }
   std::vector<CatalogEntry> stored_parts;
-  for (const IndexRow& row : rows) {
+  for (const IndexRow& row : store.find_rows(kCatalogKey)) {
     if (const LogEntry entry = read_entry(store, row.sequence); std::holds_alternative<CatalogEntry>(entry)) {
       stored_parts.push_back(std::get<CatalogEntry>(entry));
     }

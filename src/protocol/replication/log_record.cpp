@@ -9,11 +9,7 @@ std::uint64_t compute_log_hash(ByteSpan bytes) {
   return Decoder(mac).read_value<std::uint64_t>();
 }
 
-ByteVector encode_entry(const LogEntry& entry) {
-  ByteVector bytes;
-  append_encoded(bytes, entry);
-  return bytes;
-}
+ByteVector encode_entry(const LogEntry& entry) { return encode_values(entry); }
 
 bool decode_entry(ByteSpan bytes, LogEntry& entry) {
   Decoder decoder(bytes);

@@ -76,6 +76,13 @@ void append_encoded(ByteVector& bytes, const Values&... values) {
   (encoder.write(values), ...);
 }
 
+template <class... Values>
+ByteVector encode_values(const Values&... values) {
+  ByteVector bytes;
+  append_encoded(bytes, values...);
+  return bytes;
+}
+
 ByteVector encode_entry(const LogEntry& entry);
 
 /// Returns false unless `bytes` is exactly one valid entry.

@@ -1,6 +1,7 @@
 #include "protocol/replication/log_replica.hpp"
 
 #include "protocol/replication/log_contents.hpp"
+#include "protocol/replication/replayed_orders.hpp"
 
 namespace wabp {
 namespace {
@@ -36,10 +37,7 @@ LogReplica::LogReplica(const LogRole& role, LogStore& store, LogChannel& channel
   for (const LogSource& source : role.sources) {
     receivers_.try_emplace(source.node, source, incarnation, state_.merged_positions[source.node]);
   }
-  for (const IndexRow& row : store_.find_rows(kReplayKey)) {
-    replay_sequences_.push_back(row.sequence);
-  }
-  std::sort(replay_sequences_.begin(), replay_sequences_.end());
+  std::ranges::copy(list_replayed_sequences(store_, role_.operators), std::back_inserter(replay_sequences_));
   replay_sequences_.push_back(0);
 }
 
@@ -192,6 +190,11 @@ void LogReplica::append_entries(const EntryList& entries, std::optional<NodeId> 
       }
       if (audit_recovery_.has_missing_order()) {
         audit_recovery_.on_entry_appended(compute_log_hash(entry_bytes));
+      }
+    } else if (!source && entry_bytes.front() == OrderEntry::kTypeCode) {
+      // The node waits to read this order back, and the start did not replay it if the log has a later one.
+      for (const IndexRow& row : store_.find_entry_rows(kReplayKey, compute_log_hash(entry_bytes))) {
+        replay_sequences_.push_back(row.sequence);
       }
     }
   });

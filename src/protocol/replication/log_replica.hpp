@@ -28,7 +28,9 @@ class LogReplica {
   /// commit is durable.
   void run_background_work(Timestamp now);
 
-  bool has_uncommitted_changes() const { return is_state_changed_ || !received_batches_.empty(); }
+  bool has_uncommitted_changes() const {
+    return is_state_changed_ || !received_batches_.empty() || store_.is_migrating();
+  }
 
   /// Starts one commit of `local_entries` and the received batches.
   void start_commit(const EntryList& local_entries, Timestamp now);

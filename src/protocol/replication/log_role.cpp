@@ -106,6 +106,7 @@ LogRole make_log_role(const MasterConfig& config, LogCatalog catalog) {
                .message_queue_capacity = 2 * kMebibyte,
                .catalog = std::move(catalog)};
   role.master = config.id;
+  role.operators = config.area.operators;
   role.substations.assign(config.area.substations.begin(), config.area.substations.end());
   role.witnesses.assign(config.area.witnesses.begin(), config.area.witnesses.end());
   for (const ZoneConfig& zone : config.zones) {

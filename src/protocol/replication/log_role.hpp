@@ -60,6 +60,8 @@ struct LogRole {
   std::vector<NodeId> witnesses;
   /// In a master, the substations that each zone's decisions command.
   std::map<ZoneId, SubstationSet> zone_targets;
+  /// Set in a master only; see list_replayed_sequences().
+  std::vector<OperatorConfig> operators;
   EntryQueueLimits entry_queue;
   std::size_t message_queue_capacity = 0;
   double replication_mbit_s = kDefaultReplicationMbitS;

@@ -50,7 +50,7 @@ void LogScrubber::verify_next_records() {
   IndexCache index(store_);
   position_ = read_verified_records(store_, position_, last_sequence, [&](const LogRecord& record) {
     const std::uint64_t sequence = record.position.entry_count;
-    const std::vector<IndexRow>& rows = index.find_rows(record.key);
+    const std::vector<IndexRow>& rows = index.find_rows(record.key, record.entry_hash);
     if (std::find(rows.begin(), rows.end(), record.get_index_row()) == rows.end()) {
       throw CorruptionError(fmt::format("record {} is missing from the index", sequence));
     }

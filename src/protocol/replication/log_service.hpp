@@ -22,7 +22,7 @@ struct LogStatus {
   bool is_disk_failed = false;
   /// False from a master's start until it has merged its peer's log.
   bool is_history_complete = false;
-  /// True once read_replayed_entry() has returned every replayed entry that the log held at start-up.
+  /// True once read_replayed_entry() has returned the entries of list_replayed_sequences().
   bool is_replay_complete = false;
   /// How often the log was found damaged, or without entries that it had synced. Only on_timer() changes it.
   std::uint64_t corruption_count = 0;
@@ -52,8 +52,9 @@ class LogService {
   /// millisecond in a master, and every 17 ms in a substation. Throws InputError if the log belongs to another plan.
   virtual void on_timer(Timestamp now, MessageSender& sender) = 0;
   virtual LogStatus get_status() const = 0;
-  /// Returns the next durable entry whose type declares `kIsReplayed`, or nullptr: first those found in the log at
-  /// start-up, then each one that is appended or merged. Entries may repeat. Valid until the next call.
+  /// Returns the next durable entry whose type declares `kIsReplayed`, or nullptr: first those that the log held at
+  /// start-up and that are not superseded, then each one that is appended or merged. Entries may repeat. Valid until
+  /// the next call.
   virtual const LogEntry* read_replayed_entry() { return nullptr; }
   /// Makes `epoch` durable in the background, unless the log has a higher one for `area`. Returns the higher of the
   /// two, which includes the epochs from before this process once LogStatus::is_replay_complete.

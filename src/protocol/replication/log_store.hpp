@@ -2,6 +2,7 @@
 
 #include <boost/container/flat_map.hpp>
 #include <functional>
+#include <optional>
 #include <stdexcept>
 
 #include "protocol/replication/log_record.hpp"
@@ -68,6 +69,16 @@ class LogStore {
   virtual void read_records(std::uint64_t first_sequence, const RecordVisitor& visitor) = 0;
   /// Returns the index rows of `key`, including uncommitted ones.
   virtual std::vector<IndexRow> find_rows(IndexKey key) = 0;
+  /// Returns those of them that have `entry_hash`.
+  virtual std::vector<IndexRow> find_entry_rows(IndexKey key, std::uint64_t entry_hash) {
+    std::vector<IndexRow> rows = find_rows(key);
+    std::erase_if(rows, [&](const IndexRow& row) { return row.entry_hash != entry_hash; });
+    return rows;
+  }
+  /// Returns the sequence of the latest order of each OrderSeries, or nullopt if the store has no index of them.
+  virtual std::optional<std::vector<std::uint64_t>> find_latest_order_sequences() { return std::nullopt; }
+  /// True while each commit also indexes some of the records that an earlier release wrote.
+  virtual bool is_migrating() { return false; }
 
   virtual void begin_transaction() = 0;
   virtual void append_record(const LogRecord& record) = 0;

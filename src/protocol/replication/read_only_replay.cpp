@@ -2,6 +2,7 @@
 
 #include "protocol/replication/log_catalog.hpp"
 #include "protocol/replication/log_contents.hpp"
+#include "protocol/replication/replayed_orders.hpp"
 
 namespace wabp {
 namespace {
@@ -13,11 +14,9 @@ std::optional<std::vector<LogEntry>> try_read_replayed_entries(const LogRole& ro
     store.read_without_writing([&](LogStore& snapshot, LogState state) {
       check_stored_catalogs(snapshot, state, role.catalog, snapshot.was_salvaged());
       epochs.merge_epochs(state);
-      std::vector<IndexRow> rows = snapshot.find_rows(kReplayKey);
-      std::ranges::sort(rows, {}, &IndexRow::sequence);
       entries.clear();
-      for (const IndexRow& row : rows) {
-        entries.push_back(read_entry(snapshot, row.sequence));
+      for (const std::uint64_t sequence : list_replayed_sequences(snapshot, role.operators)) {
+        entries.push_back(read_entry(snapshot, sequence));
       }
     });
   } catch (const StoreError&) {

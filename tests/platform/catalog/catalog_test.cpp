@@ -241,6 +241,43 @@ TEST_F(CatalogTest, TheTimeBeforeAZoneCameFromAnUnreadAreaIsAGap) {
   EXPECT_EQ(find_gaps({}, first_zone.id), expected_gaps) << "after the zone's removal";
 }
 
+TEST_F(CatalogTest, TheTimeAfterAZoneLeftForAnUnreadAreaIsAGapOfThatZone) {
+  const Tick start = to_tick(kCatalogTestStart);
+  const ZoneId removed_zone = config.master.zones.at(1).id;
+  const OperatorOrder release{config.master.area.id, OrderAction::release, OrderScope::zone,
+                              to_underlying(first_zone.id), start + 5s};
+  run_master(0s, {OrderEntry{{release}}});
+  config.master.zones.erase(config.master.zones.begin(), config.master.zones.begin() + 2);
+  run_master(10s, {make_coverage(0s, 30s)});
+  const AreaCatalog catalog(config);
+  const auto find_gaps = [&](std::optional<ZoneId> selected_zone) {
+    MergedHistory history(make_sources(catalog), PageQuery{});
+    if (selected_zone) {
+      history.select_zones([&](const ZoneConfig& zone) { return zone.id == selected_zone; });
+      history.select_rows({*selected_zone});
+    }
+    std::vector<TickInterval> gaps;
+    std::ranges::transform(history.find_gaps(), std::back_inserter(gaps),
+                           [](const AreaGap& item) { return item.gap.ticks; });
+    return gaps;
+  };
+  EXPECT_THAT(find_gaps(first_zone.id), testing::ElementsAre(TickInterval{start + 10s, start + 30s}));
+  EXPECT_THAT(find_gaps(removed_zone), testing::IsEmpty());
+  EXPECT_THAT(find_gaps(std::nullopt), testing::IsEmpty());
+}
+
+TEST_F(CatalogTest, ANameSelectsTheZonesThatItsZoneHasReplaced) {
+  run_master(0s);
+  ZoneConfig& successor = config.master.zones.front();
+  successor.id = ZoneId{100'000};
+  successor.name = "renamed";
+  successor.predecessors = {{ZonePredecessor{first_zone.id}, ZonePredecessor{config.master.zones.at(1).id}}};
+  run_master(10s);
+  const AreaCatalog catalog(config);
+  std::vector<HistorySource> sources = make_sources(catalog);
+  EXPECT_THAT(select_zone_sources("renamed", sources), testing::ElementsAre(first_zone.id, successor.id));
+}
+
 TEST_F(CatalogTest, TheTimeBeforeAZoneSucceededOneOfAnUnreadAreaIsAGap) {
   run_master(0s);
   ZoneConfig& successor = config.master.zones.emplace_back(first_zone);

@@ -1,12 +1,13 @@
 // Counts the work of a query and of a start in a young and in an old log.
 // See journal/bugs/costs-grow-with-the-age-of-the-log.md.
 
+#include <gmock/gmock.h>
+
 #include "operations/history/merged_history.hpp"
 #include "platform/catalog/catalog.hpp"
 #include "platform/storage/log_directory.hpp"
 #include "protocol/replication/deterministic_log_service.hpp"
 #include "protocol/replication/log_fixtures.hpp"
-#include "support/expected_failure.hpp"
 #include "support/temporary_directory.hpp"
 
 namespace wabp {
@@ -62,8 +63,7 @@ TEST_F(LogAge, QueryReadsNoDropoutFromBeforeItsRange) {
     return count_queried_entries(directory, late_query);
   };
   const std::size_t young_count = count_entries(0);
-  EXPECT_THAT(count_entries(1000),
-              has_known_bug("a query loads every former dropout", testing::Le(young_count + 100), young_count + 1000));
+  EXPECT_THAT(count_entries(1000), testing::Le(young_count + 100));
 }
 
 TEST_F(LogAge, QueryReadsNoCatalogFromBeforeItsRange) {
@@ -86,8 +86,7 @@ TEST_F(LogAge, QueryReadsNoCatalogFromBeforeItsRange) {
   };
   const std::size_t young_count = count_entries(0);
   // Each change has one entry for its catalog, and one for its use.
-  EXPECT_THAT(count_entries(20),
-              has_known_bug("a query loads every former catalog", testing::Le(young_count + 25), young_count + 40));
+  EXPECT_THAT(count_entries(20), testing::Le(young_count + 25));
 }
 
 TEST_F(LogAge, StartReplaysNoSupersededOrder) {
@@ -115,8 +114,7 @@ TEST_F(LogAge, StartReplaysNoSupersededOrder) {
     return replayed_count;
   };
   EXPECT_THAT(count_replayed_orders(2), testing::AnyOf(1, 2));
-  EXPECT_THAT(count_replayed_orders(1000), has_known_bug("a start replays every former order",
-                                                         testing::AllOf(testing::Ge(1), testing::Le(100)), 1000));
+  EXPECT_THAT(count_replayed_orders(1000), testing::AllOf(testing::Ge(1), testing::Le(100)));
 }
 
 }  // namespace

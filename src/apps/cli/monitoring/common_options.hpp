@@ -26,6 +26,8 @@ inline void print_checked_range(const MergedHistory& history) {
 }
 
 inline void print_history_warnings(const MergedHistory& history) {
+  constexpr std::size_t kMaxCountedGapCount = 50;
+  const std::size_t gap_count = history.find_gaps(kMaxCountedGapCount).size();
   for (const std::string& error : history.get_errors()) {
     fmt::print(stderr, "wabp: {}\n", error);
   }
@@ -40,8 +42,9 @@ inline void print_history_warnings(const MergedHistory& history) {
     fmt::print(stderr,
                "wabp: the history is incomplete: an area has no log that is known to hold its peer's entries\n");
   }
-  if (const std::size_t gap_count = history.find_gaps().size(); gap_count > 0) {
-    fmt::print(stderr, "wabp: the history is incomplete: its coverage has {} gap{} in the queried range\n", gap_count,
+  if (gap_count > 0) {
+    fmt::print(stderr, "wabp: the history is incomplete: its coverage has {}{} gap{} in the queried range\n",
+               gap_count > kMaxCountedGapCount ? "more than " : "", std::min(gap_count, kMaxCountedGapCount),
                gap_count == 1 ? "" : "s");
   }
 }
