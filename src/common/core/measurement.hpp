@@ -113,6 +113,8 @@ struct Measurement {
   Duration max_skew{};
   /// The readings are those of another tick. They can be a pre-fault reference, but no evidence of a fault.
   bool is_extrapolated = false;
+  /// No clock of a valid reading has stepped against the host's since this time. kNever if the source has no proof.
+  Timestamp clocks_continuous_since = kNever;
 
   /// `bus_index` is that of the terminal's TerminalConfig::bus.
   const BusMeasurement& get_terminal_bus(std::size_t terminal_index, std::size_t bus_index) const {

@@ -35,6 +35,11 @@ CompactCurrent encode_compact(double current_pu) {
   return CompactCurrent::encode(std::llround(current_pu * kCurrentUnitsPerPu));
 }
 
+/// Returns the index in AlignmentMonitor::History::angles.
+std::size_t get_checkpoint_slot(Tick checkpoint_tick) {
+  return static_cast<std::size_t>(checkpoint_tick.time_since_epoch() / kCheckpointInterval) % kMaxCheckpoints;
+}
+
 bool has_remote_end(const SubstationConfig& config, TerminalId terminal) {
   return std::ranges::any_of(config.zones, [&](const ZoneConfig& zone) {
     return std::ranges::count(zone.terminals, terminal, &ZoneTerminal::terminal) > 0 &&
@@ -49,6 +54,13 @@ bool may_have_open_pole(const TerminalMeasurement& reading, double noise_pu) {
   };
   return !reading.has_position && !has_currents(reading) &&
          !(reading.second_core && has_currents(*reading.second_core));
+}
+
+/// With a single merging unit, a gap in any reading may be a step of every reading.
+bool are_currents_uninterrupted(const Measurement& measurement, std::size_t terminal_index) {
+  const TerminalMeasurement& reading = measurement.terminals[terminal_index];
+  return measurement.max_skew > Duration{} && reading.is_valid &&
+         (!reading.second_core || reading.second_core->is_valid);
 }
 
 }  // namespace
@@ -144,7 +156,8 @@ void AlignmentMonitor::discard_common_skews(const Measurement& measurement, std:
   }
 }
 
-void AlignmentMonitor::update_records(const Measurement& measurement, std::span<TerminalRecord> records) {
+void AlignmentMonitor::update_records(const Measurement& measurement, bool is_clock_good,
+                                      std::span<TerminalRecord> records) {
   const Tick tick = measurement.tick;
   discard_common_skews(measurement, records);
   for (LocalBranch& branch : local_branches_) {
@@ -161,13 +174,8 @@ void AlignmentMonitor::update_records(const Measurement& measurement, std::span<
     if (record.checkpoints.empty()) {
       continue;
     }
-    // A step of a merging unit's clock shows only as a gap in its samples.
-    if (!record.is_usable() || tick != history.tick + 1ms) {
-      for (Checkpoint& checkpoint : record.checkpoints) {
-        checkpoint.voltage_angle = VoltageAngle::make_expired(is_60_hz_);
-      }
-      history.last_idle_tick = {};
-    }
+    track_gap(measurement, is_clock_good, record.is_usable(), terminal);
+    update_angles_before_gap(measurement, history, record);
     if (record.is_usable() && tick == get_checkpoint_tick(tick)) {
       record.checkpoints.front().voltage_angle = measure_angle(terminal, measurement, records);
     }
@@ -182,6 +190,49 @@ void AlignmentMonitor::update_records(const Measurement& measurement, std::span<
   }
   if (tick == get_checkpoint_tick(tick)) {
     share_angles(records);
+    store_angles(tick, records);
+  }
+}
+
+void AlignmentMonitor::store_angles(Tick tick, std::span<const TerminalRecord> records) {
+  for (Terminal& terminal : terminals_) {
+    if (const auto& checkpoints = records[terminal.index].checkpoints; !checkpoints.empty()) {
+      terminal.history.angles[get_checkpoint_slot(tick)] = checkpoints.front().voltage_angle;
+    }
+  }
+}
+
+void AlignmentMonitor::track_gap(const Measurement& measurement, bool is_clock_good, bool is_record_usable,
+                                 Terminal& terminal) {
+  History& history = terminal.history;
+  const bool has_skipped_tick = measurement.tick != history.tick + 1ms;
+  if (is_record_usable && !has_skipped_tick) {
+    return;
+  }
+  if (has_skipped_tick || !is_clock_good) {
+    history.last_gap_tick = history.last_host_step_tick = is_record_usable ? measurement.tick - 1ms : measurement.tick;
+  } else if (!are_currents_uninterrupted(measurement, terminal.index)) {
+    history.last_gap_tick = measurement.tick;
+  }
+  history.last_idle_tick = {};
+}
+
+/// A step of a merging unit's clock shows as a gap in its samples, so the angles from before a gap in the terminal's
+/// currents are expired unless the source proves that no clock has stepped. A bolted fault allows no new angle.
+void AlignmentMonitor::update_angles_before_gap(const Measurement& measurement, const History& history,
+                                                TerminalRecord& record) const {
+  if (measurement.tick > history.last_gap_tick + kCheckpointInterval * int{kMaxCheckpoints}) {
+    return;
+  }
+  Tick tick = get_checkpoint_tick(measurement.tick);
+  for (Checkpoint& checkpoint : record.checkpoints) {
+    if (tick <= history.last_gap_tick) {
+      const bool is_continuous = record.is_usable() && tick > history.last_host_step_tick &&
+                                 tick - kFilterLength >= measurement.clocks_continuous_since;
+      checkpoint.voltage_angle =
+          is_continuous ? history.angles[get_checkpoint_slot(tick)] : VoltageAngle::make_expired(is_60_hz_);
+    }
+    tick -= kCheckpointInterval;
   }
 }
 

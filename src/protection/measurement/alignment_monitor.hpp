@@ -17,7 +17,7 @@ class AlignmentMonitor {
 
   /// Sets TerminalRecord::current_step, ::rising_current, Checkpoint::voltage_angle and CoreFlag::unpolarized. All
   /// other fields of `records` must be final.
-  void update_records(const Measurement& measurement, std::span<TerminalRecord> records);
+  void update_records(const Measurement& measurement, bool is_clock_good, std::span<TerminalRecord> records);
   void reset_state();
 
  private:
@@ -29,6 +29,11 @@ class AlignmentMonitor {
     Tick closed_from;
     /// The latest tick at which the terminal carried at most the charging current.
     Tick last_idle_tick;
+    /// The latest tick at which the clock of the terminal's currents may have stepped, and the same for the host's.
+    Tick last_gap_tick;
+    Tick last_host_step_tick;
+    /// The checkpoints' angles as they were measured, in a ring buffer.
+    std::array<VoltageAngle, kMaxCheckpoints> angles{};
     /// The largest phase of the current at the latest ticks, newest first.
     std::array<double, RisingCurrent::kMinAge.count() + RisingCurrent{}.magnitudes.size()> magnitudes_pu{};
   };
@@ -61,6 +66,10 @@ class AlignmentMonitor {
   static void verify_polarity(LocalBranch& branch, const Measurement& measurement, std::span<TerminalRecord> records);
   /// Clears TerminalRecord::unit_skew where one unit samples both the current and what it is compared with.
   void discard_common_skews(const Measurement& measurement, std::span<TerminalRecord> records) const;
+  /// Must precede the update of History::tick.
+  static void track_gap(const Measurement& measurement, bool is_clock_good, bool is_record_usable, Terminal& terminal);
+  void store_angles(Tick tick, std::span<const TerminalRecord> records);
+  void update_angles_before_gap(const Measurement& measurement, const History& history, TerminalRecord& record) const;
   static std::optional<RisingCurrent> track_rising_current(const TerminalRecord& record, History& history);
   VoltageAngle measure_angle(const Terminal& terminal, const Measurement& measurement,
                              std::span<const TerminalRecord> records) const;

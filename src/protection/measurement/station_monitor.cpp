@@ -78,7 +78,7 @@ std::span<const TerminalRecord> StationMonitor::process_measurement(const Measur
   }
   update_bus_records(measurement, is_clock_good);
   end_monitor_.update_records(measurement, opposites_, records_);
-  alignment_monitor_.update_records(measurement, records_);
+  alignment_monitor_.update_records(measurement, is_clock_good, records_);
   update_breaker_digests();
   remaining_startup_time_ = std::max<Duration>(remaining_startup_time_ - 1ms, {});
   for (TerminalRecord& record : records_) {

@@ -121,6 +121,28 @@ TEST(StreamClockMonitorTest, RejectsAStreamThatHasDriftedHalfACycleBehind) {
   }
 }
 
+/// Sends 1,000 samples a second, of which those from 1,500 to 1,503 ms are lost. Returns whether the monitor proves,
+/// 22 ms later, that the clock has been continuous since before the loss.
+bool is_continuous_after_loss(const std::function<Duration(int count)>& get_delay) {
+  const Timestamp start{1'700'000'000s};
+  StreamClockMonitor monitor(1000);
+  for (int count = 0; count < 1526; count += count == 1499 ? 5 : 1) {
+    monitor.verify_sample(start + count * 1ms, start + count * 1ms + get_delay(count));
+  }
+  return monitor.get_continuity_start(start + 1504ms) < start + 1400ms;
+}
+
+TEST(StreamClockMonitorTest, ProvesContinuityAcrossALossOnlyIfTheDelayIsUnchanged) {
+  for (const Duration change : std::initializer_list<Duration>{-2ms, -300us, -100us, 100us, 300us, 2ms}) {
+    const auto get_delay = [&](int count) { return 3ms + count % 5 * 150us + (count > 1500 ? change : 0ms); };
+    EXPECT_EQ(is_continuous_after_loss(get_delay), std::chrono::abs(change) < 200us) << to_milliseconds(change);
+  }
+}
+
+TEST(StreamClockMonitorTest, StepThatUndoesADriftEndsTheContinuity) {
+  EXPECT_FALSE(is_continuous_after_loss([](int count) { return 1ms + (count / 300 == 4 ? count - 1200 : 0) * 5us; }));
+}
+
 INSTANTIATE_TEST_SUITE_P(Formats, MergingUnitClockTest,
                          testing::Values(StreamFormat{}, StreamFormat{1000}, StreamFormat{4800, 2, 500ms},
                                          StreamFormat{14400, 6, 500ms}));

@@ -24,6 +24,7 @@ constexpr double kRadiansPerMs = std::numbers::pi / 10;
 constexpr int kSamplesPerMs = 4;
 constexpr double kOffsetTimeConstantMs = 35;
 constexpr double kUnitDelayMs = 2;
+constexpr Duration kStreamTimeout = 30ms;
 constexpr Tick kReplayStart{1'800'000'000s};
 
 Plan make_radial_plan(const RadialGridCase& grid) {
@@ -35,7 +36,7 @@ Plan make_radial_plan(const RadialGridCase& grid) {
       import_files({{"substations.csv", "name,kv,frequency_hz,load_mw\nA,220,50,100\nB,220,50,100\nC,220,50,100\n"},
                     {"lines.csv", "name,from,to,length_km,r_ohm,x_ohm,b_us,reactor_mvar\nAB,A,B," + constants +
                                       "BC,B,C," + constants + (grid.has_parallel_line ? "BC2,B,C," + constants : "")}}),
-      {});
+      {.default_trip_delay = grid.trip_delay_ms * 1ms});
 }
 
 /// The primary waveforms. Loads are constant currents, and the phases are not coupled.
@@ -107,7 +108,7 @@ class RadialWaveforms {
 class StationProcessBus {
  public:
   StationProcessBus(const RadialGridCase& grid, const SubstationConfig& config) : grid_(grid) {
-    SampledValuesConfig streams{.max_delay = 30ms};
+    SampledValuesConfig streams{.max_delay = kStreamTimeout};
     std::vector<std::string> unmetered_feeders;
     const std::size_t core_count = grid.one_core_stations.find(config.name) == std::string::npos ? grid.core_count : 1;
     streams.inputs.emplace_back(add_input(config.name, 1)).bus = config.buses.at(0).name;
@@ -127,8 +128,15 @@ class StationProcessBus {
   const Measurement* measure_tick(const RadialWaveforms& waveforms, int time_ms) {
     for (int count = (time_ms - 1) * kSamplesPerMs + 1; count <= time_ms * kSamplesPerMs; ++count) {
       for (const auto& [sv_id, channels] : units_) {
-        const double lag_ms = grid_.clock_lags_ms.contains(sv_id) ? grid_.clock_lags_ms.at(sv_id) : 0;
         const double nominal_ms = static_cast<double>(count) / kSamplesPerMs;
+        FrameTiming timing{grid_.clock_lags_ms.contains(sv_id) ? grid_.clock_lags_ms.at(sv_id) : 0};
+        if (grid_.distort_frame) {
+          grid_.distort_frame(sv_id, nominal_ms, timing);
+        }
+        if (timing.is_lost) {
+          continue;
+        }
+        const double lag_ms = timing.lag_ms;
         const FrameBuffer values = encode_values(waveforms, channels, nominal_ms + lag_ms);
         AsduList asdus;
         asdus.push_back({sv_id, static_cast<std::uint16_t>(count % (1000 * kSamplesPerMs)), 1, 2, as_span(values)});
@@ -137,6 +145,10 @@ class StationProcessBus {
         const double delay_ms = kUnitDelayMs + (grid_.is_lag_in_delay ? lag_ms : 0);
         source_->on_frame(as_span(frame), kReplayStart + from_milliseconds(nominal_ms + delay_ms));
       }
+    }
+    if (grid_.distort_frame) {
+      // The tick must not wait for a lost frame.
+      source_->on_drained(kReplayStart + time_ms * 1ms + kStreamTimeout);
     }
     measurement_ = *source_->read_measurement(kReplayStart + time_ms * 1ms);
     for (std::size_t index = 0; grid_.is_breaker_closed && index < ct_names_.size(); ++index) {

@@ -11,6 +11,12 @@
 
 namespace wabp {
 
+struct FrameTiming {
+  /// See RadialGridCase::clock_lags_ms.
+  double lag_ms = 0;
+  bool is_lost = false;
+};
+
 /// A source at substation A feeds B and C through the lines AB and BC, at 220 kV and 50 Hz. Instruments are named "B"
 /// for a VT, and "AB@B" or "feeder@B" for a CT. Times are in milliseconds from the start of the replay.
 struct RadialGridCase {
@@ -44,6 +50,7 @@ struct RadialGridCase {
   /// Each phase's current ends at its next zero.
   double clearing_ms = inception_ms + 60;
   double duration_ms = 700;
+  int trip_delay_ms = 0;
   /// A decision starts the breaker-failure timers of its breakers.
   bool starts_failure_timers = false;
   /// From A, B and C to the master.
@@ -57,6 +64,8 @@ struct RadialGridCase {
   bool is_lag_in_delay = true;
   /// Changes each sample of an instrument's core, in the order of time.
   std::function<void(const std::string& instrument, std::size_t core, double time_ms, PhaseSamples&)> distort_samples{};
+  /// Changes the timing of each frame of the unit with that `sv_id`.
+  std::function<void(const std::string& sv_id, double time_ms, FrameTiming&)> distort_frame{};
   /// The position input of an instrument's breaker. Without it, every breaker reads closed.
   std::function<bool(const std::string& instrument, double time_ms)> is_breaker_closed{};
 };

@@ -52,10 +52,11 @@ void RecordedStation::set_clock_error(const ClockError& error) {
                                       measurements_.size());
     return;
   }
-  const std::vector<bool> validity =
+  const std::vector<StreamState> states =
       receive_stream(config_.substation.frequency_hz, error, get_record_start(), first_tick_, measurements_.size());
   for (std::size_t index = 0; index < measurements_.size(); ++index) {
-    if (!validity[index]) {
+    measurements_[index].clocks_continuous_since = states[index].continuous_since;
+    if (!states[index].is_valid) {
       std::ranges::fill(measurements_[index].buses, BusMeasurement{});
     }
   }

@@ -30,8 +30,8 @@ FrameBuffer encode_frame(std::uint16_t smp_cnt, std::int32_t value) {
 
 }  // namespace
 
-std::vector<bool> receive_stream(double frequency_hz, const ClockError& error, Tick record_start, Tick first_tick,
-                                 std::size_t tick_count) {
+std::vector<StreamState> receive_stream(double frequency_hz, const ClockError& error, Tick record_start,
+                                        Tick first_tick, std::size_t tick_count) {
   const auto sample_rate = static_cast<std::uint16_t>(kSamplesPerCycle * frequency_hz);
   SampledValuesSource source(
       {.frequency_hz = frequency_hz, .buses = {{.name = "bus", .base_kv = 1}}},
@@ -39,12 +39,12 @@ std::vector<bool> receive_stream(double frequency_hz, const ClockError& error, T
       {});
   std::mt19937_64 generator(std::hash<double>{}(error.start_ms));
   std::uniform_int_distribution<Duration::rep> jitter(0, kMaxJitter.count());
-  std::vector<bool> validity;
+  std::vector<StreamState> states;
   Timestamp now;
   // Samples are counted from the start of the record, which is a whole second.
   const auto get_offset = [&](std::int64_t sample) { return Duration{1s} * sample / sample_rate; };
   for (std::int64_t sample = (first_tick - kStreamLeadTime - record_start) * sample_rate / 1s;
-       validity.size() < tick_count; ++sample) {
+       states.size() < tick_count; ++sample) {
     // After a step, the unit samples at the instant of its new time that is nearest to the old one.
     const Duration clock_error = error.compute_error(get_offset(sample));
     const std::int64_t count = sample + std::llround(to_milliseconds(clock_error) * sample_rate / 1e3);
@@ -54,11 +54,11 @@ std::vector<bool> receive_stream(double frequency_hz, const ClockError& error, T
     source.on_drained(now);
     while (const Measurement* measurement = source.read_measurement(now)) {
       if (measurement->tick >= first_tick) {
-        validity.push_back(measurement->buses.front().is_valid);
+        states.push_back({measurement->buses.front().is_valid, measurement->clocks_continuous_since});
       }
     }
   }
-  return validity;
+  return states;
 }
 
 }  // namespace wabp

@@ -198,6 +198,18 @@ void SampledValuesSource::add_unit_clocks(Measurement& measurement) const {
   }
 }
 
+Timestamp SampledValuesSource::find_continuity_start(Tick tick) const {
+  Timestamp start;
+  for (std::size_t index = 0; index < channels_.size(); ++index) {
+    // The window of a valid reading follows the stream's latest gap.
+    if (has_reached(index, tick)) {
+      const Timestamp window_start = tick - assembler_.get_estimator(index).get_window_length();
+      start = std::max(start, clock_monitors_[index].get_continuity_start(window_start));
+    }
+  }
+  return start;
+}
+
 const Measurement* SampledValuesSource::read_measurement(Timestamp now) {
   const bool has_clock_stepped_back = next_tick_ > now + 1ms;
   if (has_clock_stepped_back) {
@@ -218,6 +230,7 @@ const Measurement* SampledValuesSource::read_measurement(Timestamp now) {
   }
   Measurement& measurement = assembler_.assemble_measurement(std::exchange(next_tick_, next_tick_ + 1ms));
   add_unit_clocks(measurement);
+  measurement.clocks_continuous_since = find_continuity_start(measurement.tick);
   return &measurement;
 }
 

@@ -52,6 +52,8 @@ class SampledValuesSource final : public MeasurementSource, public FrameHandler 
   bool is_tick_complete(Tick tick) const;
   /// Sets Measurement::max_skew, and the unit of each terminal.
   void add_unit_clocks(Measurement& measurement) const;
+  /// Returns Measurement::clocks_continuous_since.
+  Timestamp find_continuity_start(Tick tick) const;
 
   SampledValuesConfig config_;
   std::vector<StreamChannel> channels_;

@@ -28,6 +28,7 @@ bool StreamClockMonitor::verify_sample(Timestamp time, Timestamp received_at) {
     skip_ = {newest_time_, time, suspicion_};
     suspicion_.observed_until = time + kObservationTime;
     suspicion_.delay_before_skip = std::ranges::min(least_delays_);
+    suspicion_.base_delay_before_skip = base_delay_;
   } else {
     fill_skip(time);
   }
@@ -37,6 +38,7 @@ bool StreamClockMonitor::verify_sample(Timestamp time, Timestamp received_at) {
   base_delay_ = std::min(delay, base_delay_ + std::max(time - newest_time_, Duration{}) / kMaxDriftDivisor);
   may_be_behind_ = (may_be_behind_ || is_skip || time <= newest_time_) && delay > kMaxPromptDelay;
   if (time > newest_time_) {
+    track_continuity(time, delay);
     add_delay(time, delay);
   }
   return !may_be_behind_ && base_delay_ <= kMaxPromptDelay && time >= suspicion_.distrusted_until;
@@ -54,6 +56,18 @@ void StreamClockMonitor::fill_skip(Timestamp time) {
   if (!has_missing_sample_between(time, skip_->before)) {
     suspicion_ = skip_->previous_suspicion;
     skip_.reset();
+  }
+}
+
+/// `least_delays_` keeps the delay from before a backward step for kDelayPeriod, which outlasts every checkpoint.
+void StreamClockMonitor::track_continuity(Timestamp time, Duration delay) {
+  const Duration least_delay = std::ranges::min(least_delays_);
+  const Duration expected_delay =
+      time < suspicion_.observed_until ? std::max(least_delay, suspicion_.base_delay_before_skip) : least_delay;
+  if (delay + kMaxUnnoticedStep < expected_delay) {
+    continuous_since_ = time;
+  } else if (delay - kMaxUnnoticedStep <= least_delay) {
+    last_unchanged_delay_time_ = time;
   }
 }
 

@@ -17,6 +17,11 @@ class StreamClockMonitor {
   bool verify_sample(Timestamp time, Timestamp received_at);
   /// Returns the stream's delay without queueing: that of the unit and the network, plus the lag of the unit's clock.
   Duration get_base_delay() const { return base_delay_; }
+  /// Returns since when the unit's clock has had no step, or kNever unless a sample after `proof_start` has arrived
+  /// with the stream's earlier delay. A backward step during a loss shows only as a delay that stays higher.
+  Timestamp get_continuity_start(Timestamp proof_start) const {
+    return last_unchanged_delay_time_ > proof_start ? continuous_since_ : kNever;
+  }
 
  private:
   struct StepSuspicion {
@@ -24,6 +29,8 @@ class StreamClockMonitor {
     Timestamp observed_until;
     Duration delay_before_skip{};
     Timestamp distrusted_until;
+    /// Exceeds `delay_before_skip` if the clock has drifted behind, which a step can undo.
+    Duration base_delay_before_skip{};
   };
   /// The samples between two times have not arrived.
   struct Skip {
@@ -35,6 +42,7 @@ class StreamClockMonitor {
   bool has_missing_sample_between(Timestamp first, Timestamp second) const;
   /// Withdraws the suspicion of `skip_` once all its samples have arrived, as on the slower of two networks.
   void fill_skip(Timestamp time);
+  void track_continuity(Timestamp time, Duration delay);
   void add_delay(Timestamp time, Duration delay);
 
   /// Samples a second.
@@ -44,6 +52,9 @@ class StreamClockMonitor {
   Timestamp period_end_;
   /// Of the period that ends at `period_end_`, and of the previous period with samples.
   std::array<Duration, 2> least_delays_{Duration::max(), Duration::max()};
+  /// The latest sample whose delay fell as after a forward step, and the latest whose delay equaled the least one.
+  Timestamp continuous_since_;
+  Timestamp last_unchanged_delay_time_;
   StepSuspicion suspicion_;
   /// The latest one.
   std::optional<Skip> skip_;
