@@ -12,14 +12,15 @@ constexpr std::string_view kKillEvent =
     R"({at_ms = 190, action = "kill", scope = "host", target = "holder", on = "decision"},)";
 
 /// Simulates `events` and one bolted fault, and compares the fault's latency with the member `prediction`.
-void expect_agreement(std::string_view events, double ZonePrediction::*prediction, bool is_upper_bound = false) {
+void expect_agreement(std::string_view events, double ZonePrediction::*prediction, bool is_upper_bound = false,
+                      std::string_view delay_range_ms = "2, 8") {
   for (int seed = 0; seed < 10; ++seed) {
     const std::string text = fmt::format(R"(seed = {}
 duration_ms = 400
 grid.substations = 30
-network = {{delay_ms = [2, 8], jitter_ms = 0, loss_percent = 0}}
+network = {{delay_ms = [{}], jitter_ms = 0, loss_percent = 0}}
 event = [{} {{at_ms = 200, action = "fault", type = "abc"}}])",
-                                         seed, events);
+                                         seed, delay_range_ms, events);
     const Scenario scenario = parse_scenario(text, "prediction.toml");
     const Plan plan = make_plan(scenario);
     const RunRecord record = simulate_scenario(scenario, plan).record;
@@ -34,6 +35,10 @@ TEST(LatencyPrediction, MatchesTheSimulatorNormally) { expect_agreement("", &Zon
 
 TEST(LatencyPrediction, MatchesTheSimulatorThroughACrash) {
   expect_agreement(kKillEvent, &ZonePrediction::holder_crash_ms);
+}
+
+TEST(LatencyPrediction, IncludesTheInterlockThroughACrashOnShortPaths) {
+  expect_agreement(kKillEvent, &ZonePrediction::holder_crash_ms, /*is_upper_bound=*/false, "0.3, 1");
 }
 
 TEST(LatencyPrediction, MatchesTheSimulatorWithASlowStandby) {

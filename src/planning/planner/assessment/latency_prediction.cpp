@@ -60,11 +60,16 @@ class AreaPredictor {
                               slow_standby_timing_.predict_latency_ms(ends, witnesses_)};
     const double path_ms = prediction.normal_ms;
     const double delay_ms = to_milliseconds(zone.settings.trip_delay);
+    const double direct_far_end_ms = find_far_end_delay_ms(ends);
     // The master's repeated command replaces a slower path between the ends.
-    const double far_end_ms = std::min(find_far_end_delay_ms(ends), 2 * path_ms);
-    if (delay_ms < kEvidenceToPersistenceMs && path_ms != kUnreachableMs) {
-      prediction.normal_ms = std::max(path_ms, kEvidenceToPersistenceMs - delay_ms + far_end_ms - path_ms);
-    }
+    const auto get_far_end_ms = [&](double master_ms) { return std::min(direct_far_end_ms, 2 * master_ms); };
+    const auto add_interlock_wait = [&](double& latency_ms, double master_ms) {
+      if (delay_ms < kEvidenceToPersistenceMs && master_ms != kUnreachableMs) {
+        latency_ms = std::max(latency_ms, kEvidenceToPersistenceMs - delay_ms + get_far_end_ms(master_ms) - master_ms);
+      }
+    };
+    add_interlock_wait(prediction.normal_ms, path_ms);
+    add_interlock_wait(prediction.holder_crash_ms, get_max_delay_ms(standby_ms_, ends));
     prediction.worst_cut_ms = prediction.normal_ms;
     for (const std::size_t end : ends) {
       for (const CutIndex cut : primary_path_cuts_[end]) {
@@ -74,7 +79,8 @@ class AreaPredictor {
         }
       }
     }
-    prediction.fault_to_trip_ms = std::max(kPickupMs + delay_ms + 2 * path_ms, kPersistenceMs + far_end_ms);
+    prediction.fault_to_trip_ms =
+        std::max(kPickupMs + delay_ms + 2 * path_ms, kPersistenceMs + get_far_end_ms(path_ms));
     return prediction;
   }
 
