@@ -22,7 +22,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   FeedReceiver receiver(0);
   receiver.on_batch(std::get<FeedBatch>(datagram->message), datagram->payload, [&](const StationUpdate& update) {
     source.add_update(update);
-    source.set_clock_offset(update.clock_offset);
+    source.follow_clock_offset(update.clock_offset);
   });
   source.set_horizon(receiver.get_horizon());
   const Tick now{1'700'000'000s};

@@ -1,5 +1,6 @@
+#include <gtest/gtest.h>
+
 #include "platform/adapters/simulated/simulated_source.hpp"
-#include "support/expected_failure.hpp"
 
 namespace wabp {
 namespace {
@@ -16,7 +17,7 @@ TEST(ShortClockStep, SimulatedSourceGivesNoValidReadingOfALaterTimeOnConsecutive
     }
     source.set_horizon(kStepTick + 100ms);
     Tick next_tick = source.read_measurement(kStepTick)->tick + 1ms;
-    source.set_clock_offset(clock_offset);
+    source.follow_clock_offset(clock_offset);
     int early_tick_count = 0;
     bool is_step_visible = false;
     while (const Measurement* measurement = source.read_measurement(kStepTick + 16ms)) {
@@ -28,7 +29,7 @@ TEST(ShortClockStep, SimulatedSourceGivesNoValidReadingOfALaterTimeOnConsecutive
     return early_tick_count;
   };
   EXPECT_EQ(count_early_fault_ticks(0ms), 0);
-  EXPECT_THAT(count_early_fault_ticks(-17ms), has_known_bug("the simulated feed hides a short clock step", 0, 14));
+  EXPECT_EQ(count_early_fault_ticks(-17ms), 0);
 }
 
 }  // namespace

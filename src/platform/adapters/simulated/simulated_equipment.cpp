@@ -86,7 +86,7 @@ void SimulatedEquipment::on_datagram(const FeedDatagram& datagram) {
   if (const auto* batch = std::get_if<FeedBatch>(&datagram.message)) {
     receiver_.on_batch(*batch, datagram.payload, [this](const StationUpdate& update) {
       if (source_.add_update(update)) {
-        source_.set_clock_offset(update.clock_offset);
+        source_.follow_clock_offset(update.clock_offset);
       }
     });
     source_.set_horizon(receiver_.get_horizon());

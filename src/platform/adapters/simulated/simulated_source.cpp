@@ -25,6 +25,10 @@ constexpr double kIncrementNoiseGain = 1 / std::numbers::sqrt2;
 
 constexpr std::size_t kNoiseOffsetCount = 1024;
 constexpr std::chrono::milliseconds kStallPollInterval = 4ms;
+/// A drift changes the offset by less between two updates.
+constexpr Duration kMinClockStep = 1ms;
+/// A substation sleeps for at most 18 ms, so it sees a clock error that lasts this long on its host's clock.
+constexpr Duration kInvalidTimeAfterStep = 40ms;
 
 /// Returns a table of standard normal values, from which each tick takes a slice at a random offset.
 const std::vector<Phasor>& get_noise_table() {
@@ -103,6 +107,13 @@ void SimulatedSource::set_clock_offset(Duration offset) {
   }
 }
 
+void SimulatedSource::follow_clock_offset(Duration offset) {
+  if (measurement_.tick != Tick{} && std::chrono::abs(offset - clock_offset_) >= kMinClockStep) {
+    remaining_invalid_time_ = kInvalidTimeAfterStep;
+  }
+  set_clock_offset(offset);
+}
+
 Tick SimulatedSource::get_first_tick_past_horizon() const { return to_tick(horizon_ + clock_offset_) + 1ms; }
 
 const Measurement* SimulatedSource::read_measurement(Timestamp now) {
@@ -130,7 +141,8 @@ const Measurement* SimulatedSource::read_measurement(Timestamp now) {
   if (!taps_.empty()) {
     sample_tap_ = history_.make_sample_tap(tick - clock_offset_);
   }
-  fill_measurement(is_valid && !taps_.empty());
+  fill_measurement(is_valid && !taps_.empty() && remaining_invalid_time_ == Duration{});
+  remaining_invalid_time_ = std::max<Duration>(remaining_invalid_time_ - 1ms, {});
   if (!samples_.empty() && !history_.is_empty()) {
     fill_samples();
   }

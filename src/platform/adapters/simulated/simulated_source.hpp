@@ -45,6 +45,9 @@ class SimulatedSource final : public MeasurementSource {
   void set_horizon(Tick horizon) { horizon_ = horizon; }
   /// `offset` is the substation's clock minus the true time.
   void set_clock_offset(Duration offset);
+  /// Like set_clock_offset(), for a reader that may miss the steps of its host's clock. A step makes the next readings
+  /// invalid, as it does those of a merging unit.
+  void follow_clock_offset(Duration offset);
   Duration get_clock_offset() const { return clock_offset_; }
   /// On the substation's clock.
   Tick get_first_tick_past_horizon() const;
@@ -90,6 +93,8 @@ class SimulatedSource final : public MeasurementSource {
   /// Valid unless `taps_` is empty.
   StateTap sample_tap_;
   Duration clock_offset_{};
+  /// The reading time that stays invalid after the latest step of follow_clock_offset().
+  Duration remaining_invalid_time_{};
   Tick horizon_;
   std::optional<Tick> next_tick_;
   Tick last_read_at_;
