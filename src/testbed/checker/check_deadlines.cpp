@@ -49,7 +49,10 @@ void check_stated_deadlines(const RunAnalysis& analysis, const IndexedWindow& wi
     }
     Timestamp latest = *find_stated_evidence_time(analysis, window, command->master);
     const auto delivery = find_evidence_delivery(analysis, window, command->master, command->evidence_tick);
-    if (delivery && is_delivery_binding(analysis, *command, span)) {
+    // A master drops a frame that is too far ahead of its own clock, and may then decide on its peer's evidence.
+    const bool is_plausible = delivery && command->evidence_tick <= *delivery + timeline.get_clock_offset(*delivery) +
+                                                                        FrameTrace::kMaxTickLead;
+    if (is_plausible && is_delivery_binding(analysis, *command, span)) {
       latest = std::min(latest, analysis.get_latest_arrival(*delivery));
     }
     const Timestamp stated = to_true_evidence_time(analysis, window, command->master, command->evidence_tick,

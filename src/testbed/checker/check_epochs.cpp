@@ -1,27 +1,48 @@
 #include <map>
 #include <utility>
 
-#include "protocol/authority/serial.hpp"
+#include "common/wire/endpoint.hpp"
 #include "testbed/checker/promise_checks.hpp"
 
 namespace wabp {
 namespace {
 
-/// Returns the largest EpochLead that the area's masters can have needed by `time`: each backward step of a master's
-/// clock, and each drift, rounded up by a second.
+/// Returns the largest EpochLead that the area's masters can have needed by `time`. A lead is whole seconds, and rises
+/// when an epoch is ahead of a master's clock: that clock has moved back, or its peer's has moved ahead of it.
 Duration bound_epoch_lead(const RunAnalysis& analysis, const AreaConfig& area, Timestamp time) {
+  const Duration tolerance = area.authority.clock_error_bound;
   Duration largest_lead{};
   for (const NodeId master : area.masters) {
     Duration lead{};
+    Duration total_change{};
     for (const InjectedEvent& event : analysis.record.events) {
-      if (event.at <= time && (event.clock_offset < Duration{} || event.drift_ppm != 0) &&
-          std::ranges::count(event.targets, master) > 0) {
-        lead += 1s - event.clock_offset;
+      if (event.at > time || std::ranges::count(event.targets, master) == 0) {
+        continue;
+      }
+      const Timestamp end = event.drift_ppm == 0 ? event.at : std::min(time, event.until.value_or(kNever));
+      const Duration change =
+          event.clock_offset + std::chrono::round<Duration>((end - event.at) * event.drift_ppm / 1e6);
+      total_change += std::chrono::abs(change);
+      // A master that is further ahead of its peer hears none of its substations, or its peer does not.
+      const Duration advance = analysis.get_timeline(master).get_clock_offset(end) -
+                               analysis.get_timeline(get_peer_master(area, master)).get_clock_offset(end);
+      if (change < Duration{} && total_change > tolerance) {
+        lead += 1s - change;
+      } else if (change > Duration{} && advance > tolerance && (advance <= kMaxDatagramAge || event.drift_ppm != 0)) {
+        lead += 1s;
       }
     }
     largest_lead = std::max(largest_lead, lead);
   }
   return largest_lead;
+}
+
+/// An epoch is twice the microseconds of the instant of its selection, plus the index of its master.
+bool is_ahead_of_clock(const RunAnalysis& analysis, const AuthorityClaim& claim) {
+  const AreaConfig& area = analysis.get_area(claim.area);
+  const Timestamp selected_at{static_cast<std::int64_t>(to_underlying(claim.epoch) / 2) * 1us};
+  return selected_at >
+         claim.from + bound_epoch_lead(analysis, area, claim.first_sent_at) + 2 * area.authority.clock_error_bound;
 }
 
 void check_claimed_epochs(const RunAnalysis& analysis, Report& report) {
@@ -41,8 +62,7 @@ void check_claimed_epochs(const RunAnalysis& analysis, Report& report) {
     // check_authority() judges claims that overlap.
     if (previous != nullptr && claim.epoch < previous->epoch && entry.first > previous->last_sent_at) {
       report_violation(fmt::format("after the higher epoch {}", to_underlying(previous->epoch)));
-    } else if (const AreaConfig& area = analysis.get_area(claim.area);
-               is_from_future(claim.epoch, area, claim.from + bound_epoch_lead(analysis, area, claim.first_sent_at))) {
+    } else if (is_ahead_of_clock(analysis, claim)) {
       report_violation("which is ahead of its clock");
     }
   }

@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <boost/range/join.hpp>
 
+#include "protocol/orders/order_signature.hpp"
 #include "testbed/checker/promise_checks.hpp"
 #include "testbed/checker/trip_signals.hpp"
 
@@ -36,16 +37,34 @@ struct Inhibition {
   bool is_unreversed(Timestamp time) const { return reversals.empty() || time < reversals.front()->order.issued_at; }
 };
 
+/// Returns whether an operator of the run signed the order. A zone keeps its orders when it moves to another area. If
+/// the record was separated from its run's operator.key, any signature may be that key's.
+bool is_signed_by_operator(const SignedOrder& signed_order, const RunAnalysis& analysis,
+                           const std::optional<OperatorConfig>& default_operator) {
+  return std::ranges::any_of(analysis.description.topology.areas, [&](const AreaConfig& area) {
+    if (!area.operators.empty()) {
+      return verify_order(signed_order, area.operators);
+    }
+    return default_operator ? verify_order(signed_order, {*default_operator})
+                            : signed_order.signature != SignedOrder{}.signature;
+  });
+}
+
 /// Returns the scenario's orders in order of issue. On real processes, it adds those that an operator gave from outside
 /// the scenario. Only the logs show them, so they count as neither accepted nor confirmed.
-std::vector<OrderRecord> list_orders(const RunAnalysis& analysis) {
+std::vector<OrderRecord> list_orders(const RunAnalysis& analysis,
+                                     const std::optional<OperatorConfig>& default_operator) {
   // A block of a breaker that two areas trip is one order for each, with the same time.
   std::map<std::pair<Timestamp, AreaId>, OrderRecord> logged_orders;
   const auto add_log = [&](const NodeLog& log) {
     log.for_each_entry([&](const LogEntry& entry, ByteSpan /*bytes*/) {
       const auto* logged = std::get_if<OrderEntry>(&entry);
-      if (logged != nullptr && is_setting(logged->signed_order.order.action)) {
-        const OperatorOrder& order = logged->signed_order.order;
+      if (logged == nullptr || !is_setting(logged->signed_order.order.action)) {
+        return;
+      }
+      const OperatorOrder& order = logged->signed_order.order;
+      if (!logged_orders.contains({order.issued_at, order.area}) &&
+          is_signed_by_operator(logged->signed_order, analysis, default_operator)) {
         logged_orders[{order.issued_at, order.area}].order = order;
       }
     });
@@ -67,8 +86,8 @@ std::vector<OrderRecord> list_orders(const RunAnalysis& analysis) {
 
 class OrderCheck {
  public:
-  OrderCheck(const RunAnalysis& analysis, Report& report)
-      : analysis_(analysis), report_(report), orders_(list_orders(analysis)) {
+  OrderCheck(const RunAnalysis& analysis, const std::optional<OperatorConfig>& default_operator, Report& report)
+      : analysis_(analysis), report_(report), orders_(list_orders(analysis, default_operator)) {
     for (const AreaConfig& area : analysis.description.topology.areas) {
       if (area.starts_in_shadow_mode) {
         initial_orders_.push_back(
@@ -274,12 +293,12 @@ class OrderCheck {
 
 }  // namespace
 
-void check_orders(const RunAnalysis& analysis, Report& report) {
+void check_orders(const RunAnalysis& analysis, const std::optional<OperatorConfig>& default_operator, Report& report) {
   const std::vector<OrderRecord>& orders = analysis.record.orders;
   report.order_count = orders.size();
   report.confirmed_order_count =
       std::ranges::count_if(orders, [](const OrderRecord& order) { return order.confirmed_at.has_value(); });
-  OrderCheck check(analysis, report);
+  OrderCheck check(analysis, default_operator, report);
   check.check_commands();
   check.check_trips();
   check.check_inhibited_commands();

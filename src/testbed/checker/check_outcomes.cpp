@@ -251,6 +251,12 @@ class OutcomeCheck {
     return std::nullopt;
   }
 
+  /// Returns whether `breaker` received a signal from wabp at the time of `execution`.
+  bool has_trip_signal(TerminalId breaker, const CommandResult& execution) const {
+    const auto trip = trips_.lower_bound({breaker, execution.true_time - kFilterMemory});
+    return trip != trips_.end() && *trip <= std::pair(breaker, execution.true_time + kMaxBreakerTime);
+  }
+
   void add_decision(const Demand& demand, const IndexedWindow& window, FaultReport& result) const {
     const WindowHistory& history = window.second;
     const AreaConfig& area = analysis_.get_area(demand.zone);
@@ -265,11 +271,18 @@ class OutcomeCheck {
     std::size_t accepted_count = 0;
     for (const ZoneTerminal& breaker : analysis_.get_zone(demand.zone).breakers) {
       const CommandResult* execution = history.find_execution(breaker.substation);
-      if (execution == nullptr || execution->result.verdict != Verdict::executed ||
+      if (execution == nullptr ||
           (execution->logged && !std::ranges::binary_search(execution->logged->breakers, breaker.terminal))) {
         continue;
       }
-      result.tripped_breakers.push_back(breaker.terminal);
+      const Verdict verdict = execution->result.verdict;
+      if (verdict == Verdict::executed ||
+          (verdict == Verdict::partly_blocked && has_trip_signal(breaker.terminal, *execution))) {
+        result.tripped_breakers.push_back(breaker.terminal);
+      }
+      if (verdict != Verdict::executed) {
+        continue;
+      }
       const bool is_necessary = std::ranges::count(demand.necessary_breakers, breaker.terminal) > 0;
       accepted_count += is_necessary ? 1 : 0;
       if ((is_necessary || demand.necessary_breakers.empty()) &&

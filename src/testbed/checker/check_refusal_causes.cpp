@@ -9,6 +9,12 @@
 namespace wabp {
 namespace {
 
+/// A substation tolerates one lost heartbeat of each master, and a master 55 ms without a frame, of which 17 ms are the
+/// idle interval. A stall must take half of the smaller margin, because the testbed measures only a part of it.
+constexpr Duration kMinSilencingStall = 19ms;
+/// Stalls that are at most this far apart count as one.
+constexpr Duration kStallGap = 4ms;
+
 /// Returns how long after a disturbance a terminal may stay picked up: until it has left the filter and the
 /// checkpoints.
 Duration compute_disturbance_memory(const std::vector<ZoneConfig>& zones) {
@@ -104,7 +110,7 @@ class RefusalCauseCheck {
   }
 
   /// Returns whether the history omits `entry`, and between its window's start and the refusal a path from a master to
-  /// its reporter dropped or queued a datagram, or the host of either stalled.
+  /// its reporter dropped or queued a datagram, or the host of either stalled for kMinSilencingStall.
   bool is_superseded_after_loss(const RefusalEntry& entry, const AreaConfig& area) const {
     const Tick start = entry.refusal.window.start;
     const Timestamp end = std::min<Timestamp>(entry.time, start + kMaxRefusalDelay);
@@ -113,14 +119,20 @@ class RefusalCauseCheck {
              path.until >= start;
     };
     const auto is_on_path = [&](NodeId node) { return node == entry.reporter || is_master(area, node); };
-    const auto is_in_span = [&](const HostStall& stall) {
-      return stall.at <= end && stall.at + stall.duration >= start;
+    std::vector<TimeSpan> stalls;
+    for (const HostRecord& host : analysis_.record.hosts) {
+      for (const HostStall& stall : host.stalls) {
+        if (stall.at <= end && stall.at + stall.duration >= start && std::ranges::any_of(host.nodes, is_on_path)) {
+          stalls.push_back(TimeSpan{stall.at, stall.at + stall.duration}.widen_by(kStallGap / 2, kStallGap / 2));
+        }
+      }
+    }
+    const auto is_long = [](const TimeSpan& stall) {
+      return stall.until - stall.from >= kMinSilencingStall + kStallGap;
     };
-    const auto has_stalled = [&](const HostRecord& host) {
-      return std::ranges::any_of(host.nodes, is_on_path) && std::ranges::any_of(host.stalls, is_in_span);
-    };
+    const TimeSet merged_stalls(stalls);
     return coverage_.is_superseded(entry) &&
-           (std::ranges::any_of(analysis_.record.hosts, has_stalled) ||
+           (std::ranges::any_of(merged_stalls.get_spans(), is_long) ||
             std::ranges::any_of(analysis_.record.traffic.path_disruptions, is_disruption));
   }
 

@@ -49,9 +49,11 @@ Report check_run(const RunRecord& record, const CheckOptions& options) {
   Report report{.is_strict = options.is_strict, .invalid_reasons = record.invalid_reasons};
   for (const auto check : {check_executions, check_conflicts, check_durability, check_deadlines, check_outcomes,
                            check_coverage, check_refusal_causes, check_authority, check_availability, check_epochs,
-                           check_selectivity, check_breaker_sets, check_dead_stations, check_orders, check_identity}) {
+                           check_selectivity, check_breaker_sets, check_dead_stations}) {
     check(analysis, report);
   }
+  check_orders(analysis, options.default_operator, report);
+  check_identity(analysis, report);
   assign_miss_stages(analysis, report);
   report.handovers = find_handovers(analysis, analysis.leader_terms);
   count_processes(analysis, report);

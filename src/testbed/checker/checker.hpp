@@ -10,6 +10,8 @@ namespace wabp {
 struct CheckOptions {
   /// A late or refused fault violates P4 if the injected network and failures allowed it on time.
   bool is_strict = false;
+  /// The operator whose orders an area without operators accepts: that of the run's operator.key.
+  std::optional<OperatorConfig> default_operator;
 };
 
 /// Judges P1 to P7 in memory; see docs/internals/promises.md. Throws InputError if `record` has no description.

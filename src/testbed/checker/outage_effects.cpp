@@ -8,6 +8,9 @@
 namespace wabp {
 namespace {
 
+/// An outage is dated by the feed's horizon, which runs ahead of the substation's time.
+constexpr Duration kOutageDatingError = 20ms;
+
 /// On one machine a stall of the feed is an overload, which makes the run invalid.
 bool has_feed_outage(const RunFacts& facts, NodeId substation, TimeSpan span) {
   return is_on_several_machines(facts) && facts.get_timeline(substation).is_feed_stalled(span);
@@ -79,15 +82,21 @@ bool is_caused_by_feed_outage(const RunAnalysis& facts, const Window& window) {
   const auto is_first = [&](const LateTripSignal& late) {
     return late.signal.breaker == first_signal->breaker && late.signal.received_at == first_signal->received_at;
   };
+  // The substation repeats a signal until it is acknowledged, so only an outage at its send can have held it back.
+  const auto is_held_back = [&](const CommandResult& execution) {
+    return first_signal != nullptr ? std::ranges::any_of(find_late_trip_signals(facts.record), is_first)
+                                   : has_feed_outage(facts, zone.terminals[0].substation,
+                                                     {execution.true_time, execution.true_time + kOutageDatingError});
+  };
   const auto has_started_timer = [&](const IndexedWindow& other) {
     const CommandResult* execution = other.second.find_execution(zone.terminals[0].substation);
     return other.first != window && execution != nullptr &&
            timer_span.widen_by(kFilterMemory, 0s).contains(execution->true_time) &&
            std::ranges::count(facts.get_zone(other.first.zone).breakers, facts.get_failed_breaker(zone),
-                              &ZoneTerminal::terminal) > 0;
+                              &ZoneTerminal::terminal) > 0 &&
+           is_held_back(*execution);
   };
-  return std::ranges::any_of(facts.windows, has_started_timer) &&
-         (first_signal == nullptr || std::ranges::any_of(find_late_trip_signals(facts.record), is_first));
+  return std::ranges::any_of(facts.windows, has_started_timer);
 }
 
 void report_outages(const RunFacts& facts, Report& report) {

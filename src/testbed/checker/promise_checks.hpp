@@ -29,7 +29,7 @@ void check_breaker_sets(const RunAnalysis& analysis, Report& report);
 /// P1, P2, P4 and P6 for the dead-station stage. Also adds it to FaultReport::later_stages. Requires check_outcomes().
 void check_dead_stations(const RunAnalysis& analysis, Report& report);
 /// P7: blocks and shadow mode. Also counts the orders.
-void check_orders(const RunAnalysis& analysis, Report& report);
+void check_orders(const RunAnalysis& analysis, const std::optional<OperatorConfig>& default_operator, Report& report);
 /// P4: each gap in the history has a cause, and no lost fault is outside a gap. Requires check_outcomes().
 void check_coverage(const RunAnalysis& analysis, Report& report);
 /// P4: each refusal has a cause.

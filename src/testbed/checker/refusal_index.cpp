@@ -60,7 +60,13 @@ bool is_unreportable(const RunAnalysis& analysis, const Demand& demand) {
 
 RefusalIndex::RefusalIndex(const RunAnalysis& analysis, const std::function<bool(const RefusalEntry&)>& is_selected)
     : analysis_(analysis) {
+  for (const Demand& demand : analysis.demands) {
+    std::vector<const Demand*>& demands = zone_demands_[demand.zone];
+    const auto get_beginning = [](const Demand* other) { return other->span.from; };
+    demands.insert(std::ranges::upper_bound(demands, demand.span.from, {}, get_beginning), &demand);
+  }
   const CoverageIndex coverage(analysis, collect_final_master_logs(analysis));
+  std::vector<std::pair<const RefusalEntry*, std::vector<Timestamp>>> ambiguous_refusals;
   for (const auto& [window, history] : analysis.windows) {
     const SubstationSet zone_substations = get_substations(analysis.get_zone(window.zone).terminals);
     for (const RefusalEntry& refusal : history.refusals) {
@@ -77,14 +83,58 @@ RefusalIndex::RefusalIndex(const RunAnalysis& analysis, const std::function<bool
         starts.push_back(window.start);
       }
       starts.erase(std::unique(starts.begin(), starts.end()), starts.end());
-      // A substation's own refusal names nobody, so it involves every substation of its zone.
-      const bool is_by_master = is_master(analysis.get_area(window.zone), refusal.reporter);
-      for (const Timestamp start : starts) {
-        zone_refusals_[window.zone].emplace(start, &refusal);
-        for (const NodeId substation : is_by_master ? refusal.refusal.substations : zone_substations) {
-          substation_refusals_[substation].emplace(start, &refusal);
-        }
+      if (is_ambiguous(window.zone, starts)) {
+        ambiguous_refusals.emplace_back(&refusal, std::move(starts));
+      } else {
+        add_refusal(refusal, starts);
       }
+    }
+  }
+  // Such a refusal reports one of its faults: the first that has no other report.
+  for (const auto& [refusal, starts] : ambiguous_refusals) {
+    const ZoneId zone = refusal->refusal.window.zone;
+    const Timestamp start = std::ranges::max(starts, {}, [&](Timestamp candidate) {
+      const Demand* demand = find_demand(zone, candidate);
+      const bool is_undecided = demand != nullptr && demand->windows.empty();
+      return std::pair(is_undecided, is_undecided && demand->is_detectable && find_refusal(*demand, {}) == nullptr);
+    });
+    add_refusal(*refusal, {start});
+  }
+}
+
+const Demand* RefusalIndex::find_demand(ZoneId zone, Timestamp start) const {
+  const auto demands = zone_demands_.find(zone);
+  if (demands == zone_demands_.end()) {
+    return nullptr;
+  }
+  const auto demand = std::ranges::find_if(demands->second, [&](const Demand* candidate) {
+    return candidate->span.widen_by(analysis_.get_area(zone).timing.window_length, kFilterMemory).contains(start);
+  });
+  return demand == demands->second.end() ? nullptr : *demand;
+}
+
+bool RefusalIndex::is_ambiguous(ZoneId zone, const std::vector<Timestamp>& starts) const {
+  Timestamp last_beginning;
+  Timestamp first_end = kNever;
+  for (const Timestamp start : starts) {
+    if (const Demand* demand = find_demand(zone, start)) {
+      last_beginning = std::max(last_beginning, demand->span.from);
+      first_end = std::min(first_end, demand->span.until);
+    }
+  }
+  return last_beginning > first_end;
+}
+
+void RefusalIndex::add_refusal(const RefusalEntry& entry, const std::vector<Timestamp>& starts) {
+  const ZoneConfig& zone = analysis_.get_zone(entry.refusal.window.zone);
+  // A substation's own refusal names nobody, so it involves every substation of its zone.
+  const SubstationSet substations = is_master(analysis_.get_area(zone.area), entry.reporter)
+                                        ? entry.refusal.substations
+                                        : get_substations(zone.terminals);
+  for (const Timestamp start : starts) {
+    zone_refusals_[zone.id].emplace(start, &entry);
+    for (const NodeId substation : substations) {
+      substation_refusals_[substation].emplace(start, &entry);
     }
   }
 }
@@ -100,9 +150,17 @@ const RefusalEntry* RefusalIndex::select_refusal(const Refusals& refusals, const
     return entry.second->refusal.reason == RefusalReason::cleared_by_main &&
            entry.first >= demand.span.from - kCheckpointInterval;
   };
+  // The refusal of a fault that had left the phasors before this one began does not report both.
+  const auto is_of_ended_fault = [&](const Refusals::value_type& entry) {
+    const Demand* other =
+        entry.second->refusal.window.zone == demand.zone && entry.first < demand.span.from - kCheckpointInterval
+            ? find_demand(demand.zone, entry.first)
+            : nullptr;
+    return other != nullptr && other->is_detectable && other->span.until + kFilterMemory < demand.span.from;
+  };
   // An earlier clearance says nothing about this fault.
   const auto is_own_report = [&](const Refusals::value_type& entry) {
-    return is_report(*entry.second) &&
+    return is_report(*entry.second) && !is_of_ended_fault(entry) &&
            (entry.second->refusal.reason != RefusalReason::cleared_by_main || is_clearance(entry));
   };
   // A trip delay lengthens a refused window.
@@ -110,7 +168,7 @@ const RefusalEntry* RefusalIndex::select_refusal(const Refusals& refusals, const
   const auto is_earlier_report = [&](const Refusals::value_type& entry) {
     const Refusal& refusal = entry.second->refusal;
     return refusal.window.zone == demand.zone && refusal.reason != RefusalReason::cleared_by_main &&
-           is_report(*entry.second);
+           is_report(*entry.second) && !is_of_ended_fault(entry);
   };
   // The cause is in a refusal of the fault's beginning. Later windows, and nodes that started during the fault, see
   // only its remaining currents.

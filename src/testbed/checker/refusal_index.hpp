@@ -25,9 +25,16 @@ class RefusalIndex {
   /// By the true time of their window's start.
   using Refusals = std::multimap<Timestamp, const RefusalEntry*>;
 
+  /// Returns the fault of `zone` that a window from `start` overlaps, or nullptr. Of two, it is the earlier one.
+  const Demand* find_demand(ZoneId zone, Timestamp start) const;
+  /// Returns whether the `starts` of one window overlap faults that do not overlap each other.
+  bool is_ambiguous(ZoneId zone, const std::vector<Timestamp>& starts) const;
+  void add_refusal(const RefusalEntry& entry, const std::vector<Timestamp>& starts);
   const RefusalEntry* select_refusal(const Refusals& refusals, const Demand& demand) const;
 
   const RunAnalysis& analysis_;
+  /// In the order of their beginning.
+  std::map<ZoneId, std::vector<const Demand*>> zone_demands_;
   std::map<ZoneId, Refusals> zone_refusals_;
   std::map<NodeId, Refusals> substation_refusals_;
 };

@@ -1,6 +1,7 @@
 #include <fmt/core.h>
 
 #include "operations/page/html_page.hpp"
+#include "platform/config/config_file.hpp"
 #include "platform/files/file_writer.hpp"
 #include "testbed/checker/checker.hpp"
 #include "testbed/checker/report_json.hpp"
@@ -24,7 +25,11 @@ void write_report_files(const std::filesystem::path& run_directory, const Report
 }
 
 int check_and_report(const std::filesystem::path& run_directory, const RunRecord& record, const CheckOptions& options) {
-  const Report report = check_run(record, options);
+  CheckOptions run_options = options;
+  if (const std::filesystem::path key_file = run_directory / "operator.key"; std::filesystem::exists(key_file)) {
+    run_options.default_operator = make_operator_config(read_operator_key(key_file));
+  }
+  const Report report = check_run(record, run_options);
   const ReportJson json = make_report_json(record, report);
   write_report_files(run_directory, json);
   fmt::print("{}", format_summary(json));

@@ -2,7 +2,7 @@
 // See journal/bugs/checker-excuses-too-much.md.
 
 #include "protocol/authority/serial.hpp"
-#include "support/expected_failure.hpp"
+#include "protocol/orders/order_signature.hpp"
 #include "testbed/checker/scripted_run.hpp"
 
 namespace wabp {
@@ -42,8 +42,9 @@ TEST_F(ExcessExemptions, FeedOutageExplainsNoBreakerFailureStageAfterATripSignal
                                      .from = kInception + 100ms,
                                      .until = kInception + 1s});
   record.failures.outages.back().peer_index = 0;
-  EXPECT_THAT(check_record().violations, has_known_bug("a feed outage excuses a trip signal that was never sent",
-                                                       is_reported, testing::IsEmpty()));
+  EXPECT_THAT(check_record().violations, is_reported);
+  record.failures.outages.back().from = kInception;
+  EXPECT_THAT(check_record().violations, testing::IsEmpty());
 }
 
 TEST_F(ExcessExemptions, LoggedOrderWithoutAValidSignatureExplainsNoInhibition) {
@@ -54,8 +55,15 @@ TEST_F(ExcessExemptions, LoggedOrderWithoutAValidSignatureExplainsNoInhibition) 
 
   const OperatorOrder block{.scope = OrderScope::zone, .target = to_underlying(kWestLine), .issued_at = kStart};
   logs[kWest].entries.emplace_back(OrderEntry{.signed_order = {block}});
-  EXPECT_THAT(check_record().violations,
-              has_known_bug("the checker verifies no order's signature", is_reported, testing::IsEmpty()));
+  EXPECT_THAT(check_record().violations, is_reported);
+
+  const OperatorKey key = generate_operator_key("operator");
+  logs[kWest].entries.emplace_back(OrderEntry{.signed_order = sign_order(block, key)});
+  const OperatorConfig other_operator = make_operator_config(generate_operator_key("operator"));
+  EXPECT_THAT(check_record({.default_operator = other_operator}).violations, is_reported);
+  EXPECT_THAT(check_record({.default_operator = make_operator_config(key)}).violations, testing::IsEmpty());
+  record.description->topology.areas[0].operators = {other_operator};
+  EXPECT_THAT(check_record({.default_operator = make_operator_config(key)}).violations, is_reported);
 }
 
 TEST_F(ExcessExemptions, RefusalOfAFaultThatEndedDoesNotReportTheNextOneWithinTheTripDelay) {
@@ -65,8 +73,7 @@ TEST_F(ExcessExemptions, RefusalOfAFaultThatEndedDoesNotReportTheNextOneWithinTh
   ASSERT_THAT(check_record().violations, is_reported);
 
   record.description->topology.zones[to_underlying(kWestLine)].settings.trip_delay = 200ms;
-  EXPECT_THAT(check_record().violations,
-              has_known_bug("one refusal reports two faults within a trip delay", is_reported, testing::IsEmpty()));
+  EXPECT_THAT(check_record().violations, is_reported);
 }
 
 TEST_F(ExcessExemptions, RefusalFromAWrongClockReportsOnlyOneOfTheFaultsThatItsDateFits) {
@@ -78,8 +85,7 @@ TEST_F(ExcessExemptions, RefusalFromAWrongClockReportsOnlyOneOfTheFaultsThatItsD
   for (const NodeId substation : {kWest, kMiddle}) {
     add_event(InjectedAction::clock_step, substation, kStart).clock_offset = 2s;
   }
-  EXPECT_THAT(check_record().violations,
-              has_known_bug("one refusal reports a fault on each time scale", is_reported, testing::IsEmpty()));
+  EXPECT_THAT(check_record().violations, is_reported);
 }
 
 TEST_F(ExcessExemptions, OneShortStallExplainsNoRefusalsOfHealthyZonesSecondsEarlier) {
@@ -94,9 +100,12 @@ TEST_F(ExcessExemptions, OneShortStallExplainsNoRefusalsOfHealthyZonesSecondsEar
   const auto is_reported = has_violation(Promise::p4, "a healthy zone that both masters observed");
   ASSERT_THAT(check_record().violations, is_reported);
 
-  record.hosts[0].stalls = {{kInception + 1s, 1ms}};
-  EXPECT_THAT(check_record().violations,
-              has_known_bug("a stall of 1 ms excuses any number of refusals", is_reported, testing::IsEmpty()));
+  for (const Duration stall : {1ms, 18ms}) {
+    record.hosts[0].stalls = {{kInception + 1s, stall}};
+    EXPECT_THAT(check_record().violations, is_reported);
+  }
+  record.hosts[0].stalls = {{kInception + 1s, 10ms}, {kInception + 1011ms, 10ms}};
+  EXPECT_THAT(check_record().violations, testing::IsEmpty());
 }
 
 TEST_F(ExcessExemptions, DriftOfMicrosecondsExplainsNoEpochLeadOfMilliseconds) {
@@ -106,10 +115,15 @@ TEST_F(ExcessExemptions, DriftOfMicrosecondsExplainsNoEpochLeadOfMilliseconds) {
   ASSERT_THAT(check_record().violations, is_reported);
 
   InjectedEvent& drift = add_event(InjectedAction::clock_drift, kStandby, kStart);
-  drift.drift_ppm = 1;
   drift.until = kStart + 1s;
-  EXPECT_THAT(check_record().violations,
-              has_known_bug("any drift excuses an epoch lead of 1 s", is_reported, testing::IsEmpty()));
+  for (const double drift_ppm : {1, -1, 90, -90}) {
+    drift.drift_ppm = drift_ppm;
+    EXPECT_THAT(check_record().violations, is_reported) << drift_ppm;
+  }
+  for (const double drift_ppm : {300, -300}) {
+    drift.drift_ppm = drift_ppm;
+    EXPECT_THAT(check_record().violations, testing::Not(is_reported)) << drift_ppm;
+  }
 }
 
 }  // namespace

@@ -43,7 +43,7 @@ TEST_F(FalseViolations, OperatorsOwnOrdersCountOnRealProcesses) {
   record.description->is_virtual_time = false;
   add_trip({.verdict = Verdict::blocked});
   expect_violation(Promise::p7, "with no such order in force");
-  logs[kWest].entries.emplace_back(OrderEntry{{.order = {.issued_at = kStart}}});
+  logs[kWest].entries.emplace_back(make_order_entry({.issued_at = kStart}));
   expect_no_violation();
   record.description->is_virtual_time = true;
   expect_violation(Promise::p7, "with no such order in force");
@@ -53,9 +53,9 @@ TEST_F(FalseViolations, OperatorsOwnUnblockLiftsOnlyAnEarlierBlockOfTheScenario)
   record.description->is_virtual_time = false;
   record.orders.push_back({.order = {.issued_at = kStart + 500ms}, .confirmed_at = kStart + 600ms});
   add_trip();
-  logs[kWest].entries.emplace_back(OrderEntry{{.order = {.action = OrderAction::unblock, .issued_at = kStart}}});
+  logs[kWest].entries.emplace_back(make_order_entry({.action = OrderAction::unblock, .issued_at = kStart}));
   expect_violation(Promise::p7, "despite the block");
-  logs[kWest].entries.emplace_back(OrderEntry{{.order = {.action = OrderAction::unblock, .issued_at = kStart + 1s}}});
+  logs[kWest].entries.emplace_back(make_order_entry({.action = OrderAction::unblock, .issued_at = kStart + 1s}));
   expect_no_violation();
 }
 

@@ -89,7 +89,7 @@ TEST_F(Orders, OutsideBlockOfABreakerThatTwoAreasTripExplainsItsInhibition) {
     for (const std::uint32_t breaker : {0, 1}) {
       const OperatorOrder block{
           .area = area, .scope = OrderScope::breaker, .target = breaker, .issued_at = kIssueTime + breaker * 1ms};
-      logs[kWest].entries.emplace_back(OrderEntry{.signed_order = {block}});
+      logs[kWest].entries.emplace_back(make_order_entry(block));
     }
   }
   for (const Violation& violation : check_record().violations) {

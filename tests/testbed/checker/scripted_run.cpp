@@ -1,5 +1,7 @@
 #include "testbed/checker/scripted_run.hpp"
 
+#include "protocol/orders/order_signature.hpp"
+
 namespace wabp {
 
 ScriptedRun::ScriptedRun() {
@@ -86,6 +88,12 @@ InjectedEvent& ScriptedRun::restart_node(NodeId node, Timestamp at) {
   add_event(InjectedAction::kill, node, at - 1ms);
   record.archived_logs.push_back({at, make_node_log(node, logs[node])});
   return add_event(InjectedAction::restart, node, at);
+}
+
+OrderEntry ScriptedRun::make_order_entry(const OperatorOrder& order) {
+  const OperatorKey key{.name = "operator"};
+  record.description->topology.areas[0].operators = {make_operator_config(key)};
+  return {.signed_order = sign_order(order, key)};
 }
 
 Report ScriptedRun::check_record(const CheckOptions& options) {

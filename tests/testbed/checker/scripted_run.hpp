@@ -46,6 +46,8 @@ class ScriptedRun : public testing::Test, protected RecordedNetwork {
   /// Returns the first entry of a substation's log.
   CommandEntry& get_command_entry(NodeId substation) { return std::get<CommandEntry>(logs[substation].entries.at(0)); }
 
+  /// Signs `order`, and makes its key that of the first area's operator.
+  OrderEntry make_order_entry(const OperatorOrder& order);
   Report check_record(const CheckOptions& options = {});
   void expect_violation(Promise promise, const std::string& text, const CheckOptions& options = {});
   /// Returns the report.

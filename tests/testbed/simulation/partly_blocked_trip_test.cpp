@@ -1,4 +1,3 @@
-#include "support/expected_failure.hpp"
 #include "testbed/simulation/simulated_run.hpp"
 
 namespace wabp {
@@ -14,9 +13,7 @@ TEST(PartlyBlockedTrip, ReportListsTheBreakersThatTripped) {
   run.report = check_run(run.record, {});
   EXPECT_THAT(format_violations(run.report), testing::IsEmpty());
   ASSERT_GE(run.count_remote_trips(), 3);
-  EXPECT_THAT(run.report.faults.at(0).tripped_breakers,
-              has_known_bug("report.json omits the trips of a substation with a blocked breaker", testing::SizeIs(3),
-                            testing::IsEmpty()));
+  EXPECT_THAT(run.report.faults.at(0).tripped_breakers, testing::SizeIs(3));
 }
 
 }  // namespace
