@@ -62,7 +62,8 @@ Outcome CommandDispatcher::OpenDecision::get_outcome() const {
 
 CommandDispatcher::CommandDispatcher(const MasterConfig& config, Endpoint& endpoint, MasterAuthority& authority,
                                      SubstationLinks& links, const DecisionEngine& engine, const BlockStore& blocks,
-                                     const OrderReplicator& orders, RelaySender& detours, LogService& log)
+                                     const OrderReplicator& orders, RelaySender& detours, LogService& log,
+                                     const ClockMonitor& clock_monitor)
     : config_(config),
       peer_(get_peer_master(config.area, config.id)),
       endpoint_(endpoint),
@@ -73,6 +74,7 @@ CommandDispatcher::CommandDispatcher(const MasterConfig& config, Endpoint& endpo
       orders_(orders),
       detours_(detours),
       log_(log),
+      clock_monitor_(clock_monitor),
       last_windows_(config.zones.size()) {
   for (const ZoneConfig& zone : config.zones) {
     zone_hashes_.push_back(compute_config_hash(zone, zone.settings));
@@ -344,9 +346,9 @@ void CommandDispatcher::on_timer(Timestamp now, Timestamp drained_until) {
       continue;
     }
     if (std::any_of(decision.targets.begin(), decision.targets.end(), std::mem_fn(&Target::has_rejected_evidence))) {
-      mixed_rules_until_ = now + kMixedRulesHoldTime;
+      mixed_rules_until_ = clock_monitor_.get_monotonic_time() + kMixedRulesHoldTime;
     }
-    if (now < mixed_rules_until_) {
+    if (clock_monitor_.get_monotonic_time() < mixed_rules_until_) {
       refresh_evidence(decision, now);
     } else if (decision.lacks_persistence && now < decision.content.deadline) {
       add_persistence(decision, now);

@@ -13,7 +13,7 @@ class CommandDispatcher {
  public:
   CommandDispatcher(const MasterConfig& config, Endpoint& endpoint, MasterAuthority& authority, SubstationLinks& links,
                     const DecisionEngine& engine, const BlockStore& blocks, const OrderReplicator& orders,
-                    RelaySender& detours, LogService& log);
+                    RelaySender& detours, LogService& log, const ClockMonitor& clock_monitor);
 
   void dispatch_decision(const ZoneConfig& zone, const Window& window, const Evidence& evidence, Timestamp evidence_at,
                          Timestamp now);
@@ -116,14 +116,16 @@ class CommandDispatcher {
   const OrderReplicator& orders_;
   RelaySender& detours_;
   LogService& log_;
+  const ClockMonitor& clock_monitor_;
   /// In the order of MasterConfig::zones.
   std::vector<ConfigHash> zone_hashes_;
   /// Of each zone's latest decision since the last clock fault, after which ticks may repeat.
   std::vector<std::optional<Window>> last_windows_;
   std::vector<OpenDecision> open_decisions_;
   Timestamp next_deadline_ = kNever;
-  /// Until then, some substation may have another fault rule, and so retransmissions carry the latest evidence.
-  Timestamp mixed_rules_until_;
+  /// Until this monotonic time, some substation may have another fault rule, so retransmissions carry the latest
+  /// evidence.
+  Duration mixed_rules_until_ = kDistantPast;
   bool has_backlog_ = false;
   OutcomeCounters counters_;
   Message relayed_message_;

@@ -40,7 +40,7 @@ Master::Master(const MasterConfig& config, const KeyRing& keys, Transport& trans
       frame_scheduler_(config.area.substations.size() + config.area.tie_substations.size(), *this),
       engine_(config, start.time, *this, refusals_),
       trace_recorder_(config_.zones, config_.area.timing, log),
-      dispatcher_(config, endpoint_, authority_, links_, engine_, blocks_, orders_, detours_, log),
+      dispatcher_(config, endpoint_, authority_, links_, engine_, blocks_, orders_, detours_, log, clock_monitor_),
       order_dispatcher_(config, orders_, links_, authority_, endpoint_, log, clock_monitor_),
       now_(start.time) {}
 

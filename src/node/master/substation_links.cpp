@@ -153,7 +153,6 @@ void SubstationLinks::on_heartbeat(std::size_t index, const SubstationHeartbeat&
 }
 
 void SubstationLinks::on_clock_fault() {
-  next_send_at_ = {};
   for (Link& link : links_) {
     link.no_refusal_until = {};
   }
@@ -169,7 +168,7 @@ void SubstationLinks::on_sole_report(const ZoneConfig& zone, const Window& windo
   const Timestamp close_time = get_window_close_time(window, zone.settings, timing_);
   for (const ZoneTerminal& member : zone.terminals) {
     Link& link = links_[indices_.at(member.substation)];
-    link.sole_report_until = std::max(link.sole_report_until, to_tick(close_time));
+    link.sole_report_until = std::max(link.sole_report_until, clock_monitor_.to_monotonic(close_time));
     on_unshared_report(member.substation, close_time);
     if (RecordingRequestList& requests = link.recording_requests;
         requests.size() < requests.capacity() && std::ranges::count(as_span(requests), window) == 0) {
@@ -179,36 +178,44 @@ void SubstationLinks::on_sole_report(const ZoneConfig& zone, const Window& windo
 }
 
 void SubstationLinks::on_unshared_report(NodeId substation, Timestamp close_time) {
-  Tick& no_report_from = links_[indices_.at(substation)].no_report_from;
-  no_report_from = std::max(no_report_from, to_tick(close_time + kReportedPickupLength));
+  Duration& no_report_from = links_[indices_.at(substation)].no_report_from;
+  no_report_from = std::max(no_report_from, clock_monitor_.to_monotonic(close_time + kReportedPickupLength));
 }
 
 void SubstationLinks::expedite_heartbeats() {
   expedited_count_ = links_.size();
-  next_send_at_ = {};
+  next_send_at_ = kDistantPast;
 }
 
 std::size_t SubstationLinks::fill_next_heartbeat(MasterHeartbeat& heartbeat, bool is_report_durable, Timestamp now,
                                                  Timestamp evaluated_until) {
   const std::size_t index = std::exchange(next_index_, (next_index_ + 1) % links_.size());
   Link& link = links_[index];
+  // The two clocks are read a few microseconds apart.
+  const auto to_nearest_tick = [this](Duration monotonic) {
+    return monotonic == kDistantPast
+               ? Tick{}
+               : std::chrono::round<std::chrono::milliseconds>(clock_monitor_.to_timestamp(monotonic));
+  };
   heartbeat.recording_requests = std::exchange(link.recording_requests, {});
   const bool is_reachable = evaluated_until - link.last_tick < kReachabilityTimeout;
   // A substation must not wait for the report of a master that its frames do not reach.
   heartbeat.reported_from = is_reachable ? link.first_tick : to_tick(now);
   if (!is_report_durable) {
-    heartbeat.reported_from = std::max(heartbeat.reported_from, link.sole_report_until);
+    heartbeat.reported_from = std::max(heartbeat.reported_from, to_nearest_tick(link.sole_report_until));
   }
   heartbeat.reported_until = std::min(link.last_tick, heartbeat.reported_until);
-  heartbeat.no_report_from = link.no_report_from;
+  heartbeat.no_report_from = to_nearest_tick(link.no_report_from);
   heartbeat.inbound_delay = clock_monitor_.get_inbound_delay(index);
   heartbeat.holdover_error_us = clock_monitor_.get_holdover_error_us();
   heartbeat.zone_digest = get_zone_digest(index);
   if (link.has_config_mismatch) {
     heartbeat.zone_hashes.assign(link.zone_hashes.begin(), link.zone_hashes.end());
   }
-  next_send_at_ = expedited_count_ > 0 ? std::max(next_send_at_, now) + kExpeditedSpacing
-                                       : std::max(next_send_at_, now - 1ms) + kHeartbeatInterval / std::ssize(links_);
+  const Duration monotonic = clock_monitor_.to_monotonic(now);
+  next_send_at_ = expedited_count_ > 0
+                      ? std::max(next_send_at_, monotonic) + kExpeditedSpacing
+                      : std::max(next_send_at_, monotonic - 1ms) + kHeartbeatInterval / std::ssize(links_);
   expedited_count_ -= expedited_count_ > 0 ? 1 : 0;
   return index;
 }

@@ -75,9 +75,9 @@ class SubstationLinks {
   void on_path_probe(std::size_t index);
   /// Makes the next round of heartbeats start now and run at the highest rate.
   void expedite_heartbeats();
-  Timestamp get_next_send_time() const { return next_send_at_; }
+  Timestamp get_next_send_time() const { return clock_monitor_.to_timestamp(next_send_at_); }
   /// Ordinary heartbeats wait for an event that wakes the master anyway.
-  Timestamp get_next_deadline() const { return expedited_count_ > 0 ? next_send_at_ : next_send_at_ + 500us; }
+  Timestamp get_next_deadline() const { return get_next_send_time() + (expedited_count_ > 0 ? 0us : 500us); }
 
   void fill_status(std::vector<SubstationLinkStatus>& statuses, Timestamp now) const;
 
@@ -108,10 +108,9 @@ class SubstationLinks {
     Tick measured_from;
     /// The latest frame's receive time minus its tick.
     Duration frame_age{};
-    /// The end of the latest window of on_sole_report().
-    Tick sole_report_until;
-    /// See MasterHeartbeat.
-    Tick no_report_from;
+    /// Monotonic: the end of the latest window of on_sole_report(), and MasterHeartbeat::no_report_from.
+    Duration sole_report_until = kDistantPast;
+    Duration no_report_from = kDistantPast;
     /// For the next heartbeat.
     RecordingRequestList recording_requests;
     /// The latest unbroken interval in which the heartbeats show that the substation wrote no refusal.
@@ -147,7 +146,8 @@ class SubstationLinks {
   std::vector<ConfigHash> zone_hashes_;
   std::size_t next_index_ = 0;
   std::size_t expedited_count_ = 0;
-  Timestamp next_send_at_;
+  /// Monotonic.
+  Duration next_send_at_ = kDistantPast;
 };
 
 }  // namespace wabp

@@ -11,7 +11,7 @@ AreaMember::AreaMember(StationServices& station, std::size_t area_index, Timesta
       order_receiver_(station, area_, zones_, started_at),
       executor_(station, area_, zones_, authority_, order_receiver_, failure_initiator_, started_at),
       coverage_reporter_(station, area_.id),
-      refusal_reporter_(station, area_, zones_, executor_, coverage_reporter_, started_at),
+      refusal_reporter_(station, area_, zones_, executor_, coverage_reporter_),
       frame_sender_(station, area_, zones_) {}
 
 void AreaMember::on_master_message(const Envelope& envelope, const Command& command, Timestamp now) {
@@ -46,7 +46,7 @@ void AreaMember::on_master_message(const Envelope& envelope, const TripTest& tes
   std::optional<Verdict> epoch_error;
   if (test.epoch != Epoch{}) {
     epoch_error = executor_.find_epoch_error(envelope, test.epoch, test.proof, now);
-  } else if (refusal_reporter_.is_holder_silent(now)) {
+  } else if (refusal_reporter_.is_holder_silent()) {
     // A standby proves no epoch, so its path passes only while its peer holds one.
     epoch_error = Verdict::unproven_epoch;
   }
@@ -104,11 +104,10 @@ void AreaMember::on_timer(Timestamp now, Timestamp drained_until) {
 }
 
 void AreaMember::on_clock_fault(Timestamp now) {
-  heartbeat_expected_by_ = {};
   authority_.on_clock_fault(now);
   executor_.reject_waiting_commands(now);
   failure_initiator_.discard_trips();
-  refusal_reporter_.on_clock_fault(now);
+  refusal_reporter_.on_clock_fault();
   coverage_reporter_.on_clock_fault();
 }
 
@@ -119,7 +118,7 @@ void AreaMember::on_backward_step() {
 }
 
 void AreaMember::send_heartbeats(AlarmSet alarms, Timestamp now) {
-  alarms.raise_if(Alarm::no_holder, refusal_reporter_.has_recent_refusal(now));
+  alarms.raise_if(Alarm::no_holder, refusal_reporter_.has_recent_refusal());
   const std::optional<NodeId> duplicate = station_.endpoint.find_duplicate_peer(now);
   const SubstationHeartbeat heartbeat{
       .alarms = alarms,
@@ -143,14 +142,24 @@ void AreaMember::send_heartbeats(AlarmSet alarms, Timestamp now) {
   frame_sender_.queue_heartbeats(heartbeats, now);
 }
 
+bool AreaMember::has_execution_within(Duration duration, Timestamp now) const {
+  for (std::size_t zone_index = 0; zone_index < zones_.size(); ++zone_index) {
+    // An execution is dated on the shared time scale, so it lies ahead after a backward step.
+    if (std::chrono::abs(now - executor_.get_last_execution(zone_index).result.time) <= duration) {
+      return true;
+    }
+  }
+  return false;
+}
+
 void AreaMember::add_to_snapshot(SubstationSnapshot& snapshot) {
   snapshot.areas.push_back({area_.id, executor_.get_current_epoch(), order_receiver_.has_recovered(),
                             coverage_reporter_.close_interval(refusal_reporter_.get_first_pending_start())});
   order_receiver_.get_orders().append_orders(snapshot.orders);
 }
 
-void AreaMember::restore_snapshot(const SubstationSnapshot& snapshot, Timestamp now) {
-  heartbeat_expected_by_ = now + 5 * kHeartbeatInterval;
+void AreaMember::restore_snapshot(const SubstationSnapshot& snapshot) {
+  heartbeat_expected_by_ = station_.clock_monitor.get_monotonic_time() + 5 * kHeartbeatInterval;
   coverage_reporter_.on_replacement();
   for (const SignedOrder& order : snapshot.orders) {
     if (order.order.area == area_.id) {
@@ -177,8 +186,8 @@ void AreaMember::add_status(SubstationStatus& status) const {
   order_receiver_.get_orders().raise_alarms(status.alarms);
   status.alarms.raise_if(Alarm::orders_unknown, !order_receiver_.has_recovered());
   if (area_index_ == 0) {
-    status.alarms.raise_if(Alarm::no_holder,
-                           status.time >= heartbeat_expected_by_ && refusal_reporter_.is_holder_silent(status.time));
+    status.alarms.raise_if(Alarm::no_holder, station_.clock_monitor.get_monotonic_time() >= heartbeat_expected_by_ &&
+                                                 refusal_reporter_.is_holder_silent());
     status.epoch = authority_.get_current_epoch();
     status.is_witness = authority_.is_witness();
   }

@@ -59,12 +59,12 @@ class AreaMember {
   }
   void add_status(SubstationStatus& status) const;
 
-  bool has_executed_since(Timestamp time) const { return executor_.has_executed_since(time); }
+  bool has_execution_within(Duration duration, Timestamp now) const;
   bool has_waiting_command() const { return executor_.has_waiting_command(); }
   bool has_unconfirmed_suspect() const { return refusal_reporter_.has_unconfirmed_suspect(); }
   Epoch get_highest_epoch() const { return authority_.get_highest_epoch(); }
   void add_to_snapshot(SubstationSnapshot& snapshot);
-  void restore_snapshot(const SubstationSnapshot& snapshot, Timestamp now);
+  void restore_snapshot(const SubstationSnapshot& snapshot);
 
  private:
   StationServices& station_;
@@ -81,8 +81,8 @@ class AreaMember {
   FrameSender frame_sender_;
   AuditCopyReceiver audit_copy_receiver_{area_.id, station_.log, station_.endpoint};
   NetworkMonitor networks_{station_.config.id, area_, station_.endpoint.get_transport()};
-  /// A replacement process raises Alarm::no_holder only after this.
-  Timestamp heartbeat_expected_by_;
+  /// A replacement process raises Alarm::no_holder only after this monotonic time.
+  Duration heartbeat_expected_by_ = kDistantPast;
 };
 
 }  // namespace wabp

@@ -22,8 +22,12 @@ class FrameSender {
   /// requests.
   void repeat_records(std::size_t master_index, const RecordRequest& request, Timestamp now);
   void discard_frames();
-  void extend_streaming(Tick until) { stream_until_ = std::max(stream_until_, until); }
-  bool is_streaming(Tick tick) const { return tick < stream_until_ || station_.monitor.is_picked_up(); }
+  void extend_streaming(Tick until) {
+    stream_until_ = std::max(stream_until_, station_.clock_monitor.to_monotonic(until));
+  }
+  bool is_streaming(Tick tick) const {
+    return station_.clock_monitor.to_monotonic(tick) < stream_until_ || station_.monitor.is_picked_up();
+  }
   void on_heartbeat(std::size_t master_index, const MasterHeartbeat& heartbeat) {
     open_ends_[master_index] = heartbeat.open_ends;
     sparse_masters_[master_index] = heartbeat.requests_sparse_frames;
@@ -89,7 +93,8 @@ class FrameSender {
   std::vector<Terminal> terminals_;
   /// An idle frame is sent this long after its tick, so that an area's idle frames do not arrive in one burst.
   std::chrono::milliseconds idle_delay_;
-  Tick stream_until_;
+  /// Monotonic.
+  Duration stream_until_ = kDistantPast;
   std::array<OpenEndList, 2> open_ends_;
   /// The latest tick that was queued, and the earliest that may still be.
   Tick last_tick_;

@@ -25,7 +25,7 @@ std::optional<Tick> find_local_onset(const ZoneConfig& zone, const Window& windo
 }  // namespace
 
 RefusalReporter::RefusalReporter(StationServices& station, const AreaConfig& area, const std::vector<LocalZone>& zones,
-                                 const CommandExecutor& executor, CoverageReporter& coverage, Timestamp started_at)
+                                 const CommandExecutor& executor, CoverageReporter& coverage)
     : station_(station),
       area_(area),
       zones_(zones),
@@ -33,7 +33,7 @@ RefusalReporter::RefusalReporter(StationServices& station, const AreaConfig& are
       coverage_(coverage),
       covered_until_(zones.size()),
       is_zone_shared_(zones.size(), {true, true}),
-      masters_heard_at_{started_at, {}} {
+      masters_heard_at_{station.clock_monitor.get_monotonic_time(), kDistantPast} {
   suspects_.reserve(kSuspectsPerZone * zones.size());
 }
 
@@ -87,8 +87,9 @@ void RefusalReporter::add_suspect(std::size_t zone_index, const Window& window, 
   const Timestamp close_at = get_window_close_time(suspect_window, zones_[zone_index].config->settings, area_.timing);
   covered_until = to_tick(close_at);
   coverage_.on_suspect({tick, covered_until});
-  suspects_.push_back({zone_index, suspect_window, close_at, std::ranges::max(masters_heard_at_) + kHeartbeatTimeout,
-                       get_clock_error(), station_.clock_monitor.is_good() && tick >= repeated_until_,
+  suspects_.push_back({zone_index, suspect_window, close_at, station_.clock_monitor.to_monotonic(tick),
+                       std::ranges::max(masters_heard_at_) + kHeartbeatTimeout, get_clock_error(),
+                       station_.clock_monitor.is_good() && tick >= repeated_until_,
                        find_local_onset(*zones_[zone_index].config, window)});
 }
 
@@ -115,22 +116,25 @@ std::optional<TickInterval> RefusalReporter::find_unshared_quiet_interval(std::s
 }
 
 void RefusalReporter::on_heartbeat(const Envelope& envelope, const MasterHeartbeat& heartbeat) {
+  // A datagram from before a backward step has a receive time in the future.
+  const Duration received_at =
+      std::min(station_.clock_monitor.to_monotonic(envelope.received_at), station_.clock_monitor.get_monotonic_time());
   if (heartbeat.holds_authority) {
-    holder_heard_at_ = envelope.received_at;
+    holder_heard_at_ = received_at;
   }
   const std::size_t master_index = get_master_index(area_, envelope.sender);
   update_shared_zones(master_index, heartbeat);
   if (!heartbeat.is_clock_good) {
     return;
   }
-  masters_heard_at_[master_index] = envelope.received_at;
+  masters_heard_at_[master_index] = received_at;
   confirmed_until_[master_index] = heartbeat.reported_until;
   // A master's coverage begins one checkpoint into a run of frames.
   const Tick observed_from = heartbeat.reported_from + kCheckpointInterval;
   const auto is_observed = [&](const FaultCandidate& suspect) {
     return is_zone_shared_[suspect.zone_index][master_index] && observed_from <= suspect.window.start;
   };
-  const auto has_holder = [&](const FaultCandidate& suspect) { return holder_heard_at_ >= suspect.window.start; };
+  const auto has_holder = [&](const FaultCandidate& suspect) { return holder_heard_at_ >= suspect.opened_at; };
   coverage_.on_master_coverage(master_index, {heartbeat.reported_from, heartbeat.reported_until});
   std::erase_if(suspects_, [&](const FaultCandidate& suspect) {
     const bool is_confirmed = is_observed(suspect) && has_holder(suspect) &&
@@ -143,9 +147,9 @@ void RefusalReporter::on_heartbeat(const Envelope& envelope, const MasterHeartbe
   // The master observes these windows, and its report is not yet durable.
   for (FaultCandidate& suspect : suspects_) {
     if (is_observed(suspect)) {
-      const Timestamp latest_report = suspect.close_at + (has_holder(suspect) ? kMaxReportDelay : kHeartbeatTimeout);
-      suspect.report_at =
-          std::max(suspect.report_at, std::min(envelope.received_at + kHeartbeatTimeout, latest_report));
+      const Duration latest_report = suspect.opened_at + (suspect.close_at - suspect.window.start) +
+                                     (has_holder(suspect) ? kMaxReportDelay : kHeartbeatTimeout);
+      suspect.report_at = std::max(suspect.report_at, std::min(received_at + kHeartbeatTimeout, latest_report));
     }
   }
 }
@@ -158,7 +162,7 @@ void RefusalReporter::on_timer(Timestamp now, Timestamp drained_until) {
       covered_until = covered_until == to_tick(suspect.close_at) ? std::min(covered_until, last_tick_) : covered_until;
       return true;
     }
-    if (drained_until < std::min(suspect.report_at, get_silence_deadline())) {
+    if (station_.clock_monitor.to_monotonic(drained_until) < std::min(suspect.report_at, get_silence_deadline())) {
       return false;
     }
     refuse_suspect(suspect, now);
@@ -166,24 +170,20 @@ void RefusalReporter::on_timer(Timestamp now, Timestamp drained_until) {
   });
 }
 
-void RefusalReporter::on_clock_fault(Timestamp now) {
-  repeated_until_ = std::max(repeated_until_, last_tick_);
-  masters_heard_at_ = {now, {}};
-  holder_heard_at_ = std::min(holder_heard_at_, now);
-  last_refusal_at_ = std::min(last_refusal_at_, now);
+void RefusalReporter::on_clock_fault() {
+  repeated_until_ = station_.clock_monitor.get_trusted_until();
   for (FaultCandidate& suspect : suspects_) {
-    suspect.report_at = now + area_.timing.window_length + kHeartbeatTimeout;
     suspect.is_date_reliable = false;
   }
 }
 
-Timestamp RefusalReporter::get_silence_deadline() const {
+Duration RefusalReporter::get_silence_deadline() const {
   const auto [earlier, later] = std::ranges::minmax(masters_heard_at_);
   return later + (later - earlier < kJointSilenceTimeout ? kJointSilenceTimeout : kHeartbeatTimeout);
 }
 
 void RefusalReporter::refuse_suspect(const FaultCandidate& suspect, Timestamp now) {
-  last_refusal_at_ = now;
+  last_refusal_at_ = station_.clock_monitor.get_monotonic_time();
   Refusal refusal{suspect.window, RefusalReason::no_holder};
   if (std::ranges::count(is_zone_shared_[suspect.zone_index], false) > 0) {
     refusal.reason = RefusalReason::config_mismatch;
@@ -211,14 +211,17 @@ Tick RefusalReporter::get_first_pending_start() const {
   return start;
 }
 
-bool RefusalReporter::has_recent_refusal(Timestamp now) const {
-  return now < last_refusal_at_ + kAnnouncementTime + area_.timing.command_deadline;
+bool RefusalReporter::has_recent_refusal() const {
+  return station_.clock_monitor.get_monotonic_time() <
+         last_refusal_at_ + kAnnouncementTime + area_.timing.command_deadline;
 }
 
 bool RefusalReporter::has_unconfirmed_suspect() const {
   return !suspects_.empty() && suspects_.back().window.start > std::ranges::max(confirmed_until_);
 }
 
-bool RefusalReporter::is_holder_silent(Timestamp now) const { return now - holder_heard_at_ > kHeartbeatTimeout; }
+bool RefusalReporter::is_holder_silent() const {
+  return station_.clock_monitor.get_monotonic_time() - holder_heard_at_ > kHeartbeatTimeout;
+}
 
 }  // namespace wabp

@@ -9,16 +9,16 @@ namespace wabp {
 class RefusalReporter {
  public:
   RefusalReporter(StationServices& station, const AreaConfig& area, const std::vector<LocalZone>& zones,
-                  const CommandExecutor& executor, CoverageReporter& coverage, Timestamp started_at);
+                  const CommandExecutor& executor, CoverageReporter& coverage);
 
   /// Call it for every tick that the substation measures.
   void on_records(Tick tick, std::span<const TerminalRecord> records);
   void on_heartbeat(const Envelope& envelope, const MasterHeartbeat& heartbeat);
   void on_timer(Timestamp now, Timestamp drained_until);
-  void on_clock_fault(Timestamp now);
-  bool is_holder_silent(Timestamp now) const;
+  void on_clock_fault();
+  bool is_holder_silent() const;
   /// Returns whether the heartbeats must raise Alarm::no_holder, so that the masters allow for a refusal.
-  bool has_recent_refusal(Timestamp now) const;
+  bool has_recent_refusal() const;
   /// Returns whether no master has confirmed the first frames of a possible fault, so that only this process knows it.
   bool has_unconfirmed_suspect() const;
   /// Returns the start of the earliest suspect that is neither reported nor confirmed; Tick::max() if there is none.
@@ -31,7 +31,9 @@ class RefusalReporter {
     std::size_t zone_index = 0;
     Window window;
     Timestamp close_at;
-    Timestamp report_at;
+    /// Monotonic: the window's start, and when the suspect is refused unless a master reports it.
+    Duration opened_at{};
+    Duration report_at{};
     /// get_clock_error() at the window's start.
     Duration clock_error{};
     /// The clock has been trusted since then, and the ticks were no repetition.
@@ -44,8 +46,8 @@ class RefusalReporter {
   void add_suspect(std::size_t zone_index, const Window& window, Tick tick);
   /// Returns whether the zone's last execution is that of a pickup from `start`; see FaultCandidate::onset.
   bool is_pickup_executed(std::size_t zone_index, Tick start, std::optional<Tick> onset) const;
-  /// Returns when the masters' silence becomes too long to be explained by lost heartbeats.
-  Timestamp get_silence_deadline() const;
+  /// Returns the monotonic time at which the masters' silence becomes too long to be explained by lost heartbeats.
+  Duration get_silence_deadline() const;
   void update_shared_zones(std::size_t master_index, const MasterHeartbeat& heartbeat);
   /// Returns how far distrusted steps have put the clock ahead, or 0 if that is less than kMaxTickRegression either
   /// way.
@@ -62,16 +64,17 @@ class RefusalReporter {
   /// For each of `zones_`, whether each master has the same zone, as far as its heartbeats have shown.
   std::vector<std::array<bool, 2>> is_zone_shared_;
   Tick last_tick_;
-  /// The highest tick before a clock fault.
+  /// The latest trusted tick before a clock fault. No master covers the ticks of a distrusted clock.
   Tick repeated_until_;
   /// Oldest first.
   std::vector<FaultCandidate> suspects_;
-  Timestamp holder_heard_at_;
   /// Each master's latest MasterHeartbeat::reported_until.
   std::array<Tick, 2> confirmed_until_{};
+  // Monotonic times.
+  Duration holder_heard_at_ = kDistantPast;
   /// Each master's latest heartbeat with a good clock.
-  std::array<Timestamp, 2> masters_heard_at_;
-  Timestamp last_refusal_at_;
+  std::array<Duration, 2> masters_heard_at_;
+  Duration last_refusal_at_ = kDistantPast;
 };
 
 }  // namespace wabp

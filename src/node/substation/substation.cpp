@@ -263,8 +263,9 @@ bool Substation::is_replaceable() const {
   return !is_disturbed && !station_.monitor.has_breaker_digest() && !station_.trip_inputs.has_trip() &&
          !station_.recorder.is_recording(now_) && std::ranges::none_of(members_, [&](const auto& member) {
            return member->has_waiting_command() ||
-                  member->has_executed_since(now_ - station_.config.measurement.breaker_failure_timeout -
-                                             2 * member->get_area().timing.window_length);
+                  member->has_execution_within(
+                      station_.config.measurement.breaker_failure_timeout + 2 * member->get_area().timing.window_length,
+                      now_);
          });
 }
 
@@ -295,7 +296,7 @@ void Substation::restore_snapshot(const SubstationSnapshot& snapshot) {
     station_.clock_monitor.trust_clock();
   }
   for (const auto& member : members_) {
-    member->restore_snapshot(snapshot, now_);
+    member->restore_snapshot(snapshot);
   }
   if (snapshot.layout != get_layout(station_.config)) {
     return;

@@ -16,6 +16,9 @@ namespace wabp {
 /// A master's peers are many, so it can tell drift from changes of their paths. A substation's lines show its drift.
 enum class ClockRole : std::uint8_t { substation, master };
 
+/// A monotonic time from which every timeout has expired, however recently the host booted.
+inline constexpr Duration kDistantPast = -24h;
+
 /// Decides whether a node's clock can be trusted, from its steps, its synchronization and its peers' datagrams; see
 /// docs/internals/clocks.md. The clock is bad after the start and after each fault, until the peers have had time to
 /// contradict it.
@@ -41,7 +44,12 @@ class ClockMonitor {
   bool is_approximately_right() const { return is_good_ || is_approximately_right_; }
   /// Returns whether the clock is distrusted, and its peers show it to be over kMaxBridgedStep behind.
   bool is_behind_peers() const;
+  /// Timeouts are kept in monotonic time, which no step changes. The conversions use the latest reading.
   Duration get_monotonic_time() const { return last_reading_.monotonic; }
+  Duration to_monotonic(Timestamp time) const { return last_reading_.monotonic + (time - last_reading_.time); }
+  Timestamp to_timestamp(Duration monotonic) const {
+    return last_reading_.time + (monotonic - last_reading_.monotonic);
+  }
   /// For a process that replaces one whose clock was good.
   void trust_clock();
   /// While `is_missing`, a master trusts a step or a drift that its peers do not contradict.
