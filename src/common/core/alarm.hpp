@@ -18,8 +18,9 @@ BOOST_DEFINE_FIXED_ENUM_CLASS(Alarm, std::uint8_t, clock_fault, no_holder, stand
                               rollout_awaits_commit, network_a_failed, network_b_failed, disk_low, far_end_unreachable,
                               invariant_violated)
 
-/// How long an alarm stays raised after a momentary cause.
-inline constexpr Duration kAlarmHoldTime = 60s;
+/// How long an alarm stays raised after a momentary cause. The cause can outlast a failure by seconds, and the alarm
+/// must end within a minute of the failure.
+inline constexpr Duration kAlarmHoldTime = 55s;
 
 struct AlarmSet {
   std::uint32_t bits = 0;

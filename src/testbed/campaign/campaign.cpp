@@ -110,12 +110,18 @@ CampaignRun execute_campaign_run(const CampaignOptions& options, std::uint64_t s
       run.zone_moves = moves.counts;
       return run;
     }
-    const SimulationResult result = simulate_scenario(scenario, make_plan_exclusively(scenario), simulation);
+    SimulationOptions simulation_options = simulation;
+    simulation_options.checks_recovery = true;
+    const SimulationResult result = simulate_scenario(scenario, make_plan_exclusively(scenario), simulation_options);
+    run.recovery_time = result.recovery_time;
     run.report = check_run(result.record, options.check);
     judge_run(result, failure_class, run);
     count_dead_stations(result.record, scenario.dead_station_delay.value_or(0ms), run);
     if (failure_class == FailureClass::mixed || failure_class == FailureClass::two_networks) {
       judge_recovery(result, run);
+    }
+    for (const std::string& defect : result.recovery_defects) {
+      run.failures.push_back(fmt::format("recovery: a minute after the last failure, {}", defect));
     }
   } catch (const std::exception& error) {
     run.failures.push_back(fmt::format("exception: {}", error.what()));

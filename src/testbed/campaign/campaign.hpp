@@ -46,11 +46,13 @@ struct CampaignRun {
   /// Reproduces the run.
   std::string scenario_text;
   Report report;
-  /// Each violation, and in a mixed scenario whatever had not recovered at the end.
+  /// Each violation, and whatever had not recovered at the end.
   std::vector<std::string> failures;
   /// Describes each eligible fault that was not on time, each wrong decision that is no violation, and in a classic
   /// scenario each event that was not placed.
   std::vector<std::string> misses;
+  /// See SimulationResult.
+  Duration recovery_time{};
   ZoneMoveCounts zone_moves;
   DeadStationCounts dead_stations;
 };
@@ -79,6 +81,7 @@ struct CampaignStatistics {
   LatencySamples latencies;
   LatencySamples first_evidence_latencies;
   LatencySamples inception_latencies;
+  Duration max_recovery_time{};
   std::vector<std::uint64_t> failed_seeds;
   ZoneMoveCounts zone_moves;
   DeadStationCounts dead_stations;

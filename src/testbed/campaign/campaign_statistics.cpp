@@ -51,6 +51,7 @@ void add_campaign_run(CampaignStatistics& statistics, const CampaignRun& run) {
   statistics.unplaced_event_count += report.invalid_reasons.size();
   statistics.excused_refusal_count += report.excused_refusal_count;
   statistics.unexecuted_wrong_decision_count += report.unexecuted_wrong_decision_count;
+  statistics.max_recovery_time = std::max(statistics.max_recovery_time, run.recovery_time);
   add_zone_moves(statistics.zone_moves, run.zone_moves);
   for (const auto member : {&DeadStationCounts::fault_count, &DeadStationCounts::on_time_count,
                             &DeadStationCounts::isolated_count, &DeadStationCounts::cleared_count}) {
@@ -90,6 +91,7 @@ nlohmann::ordered_json make_campaign_json(const CampaignStatistics& statistics) 
           {"excused_healthy_trip_count", 0},
           {"excused_refusal_count", statistics.excused_refusal_count},
           {"unexecuted_wrong_decision_count", statistics.unexecuted_wrong_decision_count},
+          {"max_recovery_ms", to_milliseconds(statistics.max_recovery_time)},
           {"zone_moves", encode_json(statistics.zone_moves)},
           {"dead_stations", encode_json(statistics.dead_stations)},
           {"outcomes", outcomes},

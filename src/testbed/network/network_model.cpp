@@ -59,6 +59,11 @@ void NetworkModel::add_change(const NetworkChange& change) {
   ++change_count_;
 }
 
+void NetworkModel::clear_changes() {
+  changes_.clear();
+  ++change_count_;
+}
+
 Transmission NetworkModel::transmit_datagram(NodeId source, NodeId destination, std::size_t size, Timestamp now,
                                              NetworkIndex network) {
   const bool has_two_paths = count_networks(source, destination) > 1;

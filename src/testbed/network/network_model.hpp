@@ -56,6 +56,8 @@ class NetworkModel {
 
   /// `change.from` may be in the past or in the future.
   void add_change(const NetworkChange& change);
+  /// Restores every path at once.
+  void clear_changes();
 
   /// `source` is the node that sends this hop, and `size` the UDP payload size.
   Transmission transmit_datagram(NodeId source, NodeId destination, std::size_t size, Timestamp now,

@@ -108,13 +108,25 @@ void SimulatedNode::kill_process(FailureScope scope, Timestamp now) {
 }
 
 void SimulatedNode::stop_process(Timestamp now) {
+  flush_log();
+  kill_process(FailureScope::process, now);
+}
+
+void SimulatedNode::flush_log() {
   if (is_running_) {
     if (auto* master = dynamic_cast<Master*>(process_.get())) {
       master->flush_coverage();
     }
     log_->flush_entries();
   }
-  kill_process(FailureScope::process, now);
+}
+
+void SimulatedNode::end_failures(Timestamp now) {
+  set_watchdog_paused(false, now);
+  set_paused(false, now);
+  disk_.set_stalled(false);
+  disk_.set_full(false);
+  set_clock_error({.step_sum = clock_error_.step_sum - clock_error_.get_offset(now)}, now);
 }
 
 void SimulatedNode::set_paused(bool is_paused, Timestamp now) {

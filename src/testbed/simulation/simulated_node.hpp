@@ -36,6 +36,10 @@ class SimulatedNode final : private Transport, private BreakerDriver {
   void kill_process(FailureScope scope, Timestamp now);
   /// Flushes the log, as on SIGTERM.
   void stop_process(Timestamp now);
+  /// Does what stop_process() does to the log.
+  void flush_log();
+  /// Ends a pause, a failure of the disk and a clock error. It does not start the process.
+  void end_failures(Timestamp now);
   void set_paused(bool is_paused, Timestamp now);
   void set_watchdog_paused(bool is_paused, Timestamp now);
   void set_clock_error(const ClockError& error, Timestamp now);
@@ -51,6 +55,8 @@ class SimulatedNode final : private Transport, private BreakerDriver {
   std::uint64_t get_start_count() const { return start_count_; }
   /// Returns nullptr unless the node is a master that is between two iterations of its event loop.
   Master* find_responsive_master();
+  /// Returns nullptr while the process is down.
+  const Node* find_process() const { return is_running_ ? process_.get() : nullptr; }
 
   DatagramQueue& get_queue() { return queue_; }
   SimulatedDisk& get_disk() { return disk_; }

@@ -9,6 +9,7 @@
 #include "testbed/record/traffic_recorder.hpp"
 #include "testbed/scenario/scenario_executor.hpp"
 #include "testbed/simulation/buffered_environment.hpp"
+#include "testbed/simulation/recovery.hpp"
 #include "testbed/simulation/rollout.hpp"
 #include "testbed/simulation/simulated_operator.hpp"
 #include "testbed/simulation/wakeup_schedule.hpp"
@@ -72,8 +73,12 @@ class Simulation final : private Testbed, private NodeEnvironment, private Rollo
     result.record = std::move(record_);
     for (const PlanNode& node : plan_.nodes) {
       if (node.is_master) {
-        result.master_disks.emplace(node.id, std::move(get_disk(node.id).get_store()));
+        result.master_disks.emplace(node.id, get_disk(node.id).get_store());
       }
+    }
+    if (is_started && options_.checks_recovery) {
+      end_failures();
+      wait_for_recovery(result);
     }
     return result;
   }
@@ -114,6 +119,30 @@ class Simulation final : private Testbed, private NodeEnvironment, private Rollo
     }
     record_.invalid_reasons = executor.get_invalid_reasons();
     std::ranges::move(grid_.get_invalid_reasons(), std::back_inserter(record_.invalid_reasons));
+  }
+
+  void end_failures() {
+    executor_.reset();
+    detectors_.clear();
+    floods_.clear();
+    network_.clear_changes();
+    for (const PlanNode& node : plan_.nodes) {
+      get_simulated_node(node.id).end_failures(now_);
+      update_schedule(node.id);
+      if (!get_simulated_node(node.id).is_running()) {
+        restart_node(node.id, DiskMode::keep);
+      }
+    }
+  }
+
+  void wait_for_recovery(SimulationResult& result) {
+    RecoveryCheck check(scenario_, plan_, nodes_);
+    result.recovery_defects = check.find_defects({});
+    while (!result.recovery_defects.empty() && result.recovery_time < kMaxRecoveryTime) {
+      run_until(now_ + RecoveryCheck::kSampleInterval);
+      result.recovery_time += RecoveryCheck::kSampleInterval;
+      result.recovery_defects = check.find_defects(result.recovery_time);
+    }
   }
 
   void run_until(Timestamp end) {
@@ -246,7 +275,7 @@ class Simulation final : private Testbed, private NodeEnvironment, private Rollo
     HostRecord& host = record_.hosts.emplace_back(HostRecord{.name = "simulation"});
     for (const PlanNode& node : plan_.nodes) {
       host.nodes.push_back(node.id);
-      get_simulated_node(node.id).stop_process(now_);
+      get_simulated_node(node.id).flush_log();
       record_.final_logs.push_back(get_disk(node.id).read_log());
     }
     record_.grid = grid_.get_record();

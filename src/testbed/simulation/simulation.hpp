@@ -14,6 +14,9 @@ struct SimulationResult {
   /// Names each area that was not fully protected at the end, and each master whose log was not fully replicated.
   std::vector<std::string> degradations;
   std::map<NodeId, MemoryLogStore> master_disks;
+  /// With SimulationOptions::checks_recovery: the time until no defect remained, or else those after kMaxRecoveryTime.
+  Duration recovery_time{};
+  std::vector<std::string> recovery_defects;
 };
 
 struct SimulationOptions {
@@ -25,6 +28,8 @@ struct SimulationOptions {
   std::function<void(const SentDatagram&, Timestamp)> on_delivery;
   /// The factor by which a master takes longer than the modelled times. With 0, its records take no time.
   double master_slowdown = 0;
+  /// Ends every failure of the nodes, clocks and networks once the record is complete, and applies RecoveryCheck.
+  bool checks_recovery = false;
 };
 
 /// Runs `scenario` on the production state machines in virtual time. Deterministic; calls on different threads are

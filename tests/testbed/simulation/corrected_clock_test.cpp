@@ -1,6 +1,5 @@
 // See journal/bugs/state-of-a-wrong-clock-outlasts-its-correction.md.
 
-#include "support/expected_failure.hpp"
 #include "testbed/simulation/simulated_run.hpp"
 
 namespace wabp {
@@ -34,8 +33,7 @@ TEST(CorrectedClock, IsNotBlamedForALaterRefusal) {
   EXPECT_EQ(find_refusal_reason(""), RefusalReason::no_holder);
   EXPECT_THAT(find_refusal_reason(
                   "{at_ms = 100, action = 'clock_step', target = 's0001', offset_ms = 3600000, duration_ms = 500},"),
-              has_known_bug("refusals blame a clock that has been corrected", RefusalReason::no_holder,
-                            RefusalReason::bad_quality));
+              RefusalReason::no_holder);
 }
 
 TEST(CorrectedClock, QuietAreaDoesNotStreamAfterABackwardStep) {
@@ -59,7 +57,42 @@ TEST(CorrectedClock, QuietAreaDoesNotStreamAfterABackwardStep) {
   EXPECT_THAT(count_bulk_datagrams_of_last_second(
                   "{at_ms = 1500, action = 'clock_step', target = 'masters', offset_ms = -600000},"
                   "{at_ms = 1500, action = 'clock_step', target = 'substations', offset_ms = -600000},"),
-              has_known_bug("the stream of a fault outlasts a backward step", is_idle, testing::Gt(40)));
+              is_idle);
+}
+
+SimulationResult simulate_recovery(const std::string& events) {
+  const Scenario scenario = parse_scenario(
+      fmt::format("seed = 3\nduration_ms = 2000\ngrid.substations = 6\nnetwork.delay_ms = [2, 4]\nevent = [{}]",
+                  events),
+      "corrected_clock.toml");
+  return simulate_scenario(scenario, make_plan(scenario), {.checks_recovery = true});
+}
+
+// The check includes that each substation can be replaced, and that no frames are streamed.
+TEST(CorrectedClock, AreaThatTrippedUnderAWrongTimeSourceRecoversWithinSeconds) {
+  for (const int offset_ms : {600'000, 3000, -600'000}) {
+    const SimulationResult result =
+        simulate_recovery(fmt::format("{{at_ms = 0, action = 'clock_step', target = 'masters', offset_ms = {0}}},"
+                                      "{{at_ms = 0, action = 'clock_step', target = 'substations', offset_ms = {0}}},"
+                                      "{{at_ms = 2000, action = 'fault', type = 'abc'}}",
+                                      offset_ms));
+    EXPECT_THAT(result.record.grid.breaker_operations,
+                testing::Contains(testing::Field(&BreakerOperation::origin, TripOrigin::wabp)));
+    EXPECT_THAT(result.recovery_defects, testing::IsEmpty()) << offset_ms;
+    EXPECT_THAT(result.recovery_time, testing::AllOf(testing::Ge(700ms), testing::Le(2500ms))) << offset_ms;
+  }
+}
+
+TEST(RecoveryCheck, EndsEveryKindOfLastingFailure) {
+  for (const char* failure :
+       {"action = 'kill', target = 'masters'", "action = 'cut', target = 's0001'",
+        "action = 'pause', target = 'holder', scope = 'host'", "action = 'flood', target = 's0001'",
+        "action = 'disk_stall', target = 'masters'", "action = 'clock_drift', target = 'holder', drift_ppm = 5000",
+        "action = 'clock_step', target = 's0001', offset_ms = 3600000"}) {
+    const SimulationResult result = simulate_recovery(fmt::format("{{at_ms = 100, {}}}", failure));
+    EXPECT_THAT(result.recovery_defects, testing::IsEmpty()) << failure;
+    EXPECT_THAT(result.recovery_time, testing::AllOf(testing::Gt(0ms), testing::Le(3s))) << failure;
+  }
 }
 
 }  // namespace
