@@ -18,6 +18,10 @@ constexpr std::int64_t kMinInflow = kCurrentUnitsPerPu / 10;
 /// What a generator or load of the station contributes to an external fault lies 135 degrees or more from its center.
 constexpr std::int64_t kMinSectorCosinePercent = 34;
 constexpr std::int64_t kMinPolarizingVoltage = 70;
+/// One blown fuse leaves two thirds of the positive sequence, at its true angle.
+constexpr std::int64_t kMinAligningVoltage = 30;
+/// The magnitude of a phasor that only rotates.
+constexpr std::int64_t kUnitMagnitude = std::int64_t{1} << 24;
 /// Within kMinDeadStationEvidenceAge of a fault's end, its phasor has lost 15% or more.
 constexpr std::int64_t kMinRemainingPercent = 90;
 /// One step of a current takes this long to pass through the phasor filter.
@@ -29,6 +33,39 @@ IntegerPhasor decode_sequence(const DeadStationSample& sample, std::size_t core,
   const std::size_t offset = 4 * core + (is_negative ? 2 : 0);
   return {sample.mantissas[offset] * scale, sample.mantissas[offset + 1] * scale};
 }
+
+IntegerPhasor decode_voltage(const DeadStationSample& sample) { return {sample.voltage[0], sample.voltage[1]}; }
+
+/// Returns `left` times the conjugate of `right`, whose angle is that from `right` to `left`.
+IntegerPhasor multiply_by_conjugate(IntegerPhasor left, IntegerPhasor right) {
+  return {compute_dot_product(left, right), compute_dot_product(left, get_quadrature(right))};
+}
+
+/// Returns `phasor` retarded by the angle of `rotation`, whose magnitude is kUnitMagnitude.
+IntegerPhasor remove_rotation(IntegerPhasor phasor, IntegerPhasor rotation) {
+  return scale_phasor(multiply_by_conjugate(phasor, rotation), 1, kUnitMagnitude);
+}
+
+bool is_in_sector(IntegerPhasor current, IntegerPhasor voltage) {
+  const IntegerPhasor center = voltage - get_quadrature(voltage);
+  return 100 * compute_dot_product(current, center) >
+         kMinSectorCosinePercent * compute_magnitude(current) * compute_magnitude(center);
+}
+
+/// A sample from before a disturbance, with which the other samples are compared.
+struct ReferenceSample {
+  std::size_t index = 0;
+  /// For each sample, how far an off-nominal frequency has rotated the phasors since `index`.
+  std::array<IntegerPhasor, kDeadStationSampleCount> slip_rotations{};
+
+  /// Returns the positive sequence of the sample `sample_index` of `report`, without the slip.
+  IntegerPhasor decode_current(const DeadStationReport& report, std::size_t sample_index, std::size_t core) const {
+    return remove_rotation(decode_sequence(report.samples[sample_index], core, false), slip_rotations[sample_index]);
+  }
+  IntegerPhasor compute_change(const DeadStationReport& report, std::size_t sample_index, std::size_t core) const {
+    return decode_current(report, sample_index, core) - decode_current(report, index, core);
+  }
+};
 
 class DeadStationEvaluation {
  public:
@@ -134,53 +171,109 @@ class DeadStationEvaluation {
            std::min(compute_differential(index, 0), compute_differential(index, 1)) > get_pickup();
   }
 
-  IntegerPhasor compute_change(std::size_t index, std::size_t reference, std::size_t core) const {
-    return sum_sequence(index, core) - sum_sequence(reference, core);
+  /// Returns the voltages' mean rotation from one sample to the next, in the undisturbed samples up to `last`.
+  IntegerPhasor measure_slip(std::size_t last) const {
+    const auto is_undisturbed = [this](std::size_t index) {
+      return is_usable(index) &&
+             count_flags(index, DeadStationSample::kHasUndervoltageBit | DeadStationSample::kHasStepBit) == 0;
+    };
+    IntegerPhasor sum;
+    std::size_t index = last;
+    for (; index > 0 && is_undisturbed(index) && is_undisturbed(index - 1); --index) {
+      for (const DeadStationReport* report : reports_) {
+        sum +=
+            multiply_by_conjugate(decode_voltage(report->samples[index]), decode_voltage(report->samples[index - 1]));
+      }
+    }
+    // In fewer samples, the rounding of the voltages outweighs a usual slip.
+    return last - index >= kReferenceDistance && sum.real > 0
+               ? scale_phasor(sum, kUnitMagnitude, compute_magnitude(sum))
+               : IntegerPhasor{kUnitMagnitude, 0};
+  }
+
+  ReferenceSample make_reference(std::size_t index) const {
+    const IntegerPhasor slip = measure_slip(index);
+    ReferenceSample reference{index};
+    auto& rotations = reference.slip_rotations;
+    rotations[index] = {kUnitMagnitude, 0};
+    for (std::size_t later = index + 1; later < rotations.size(); ++later) {
+      rotations[later] = remove_rotation(rotations[later - 1], {slip.real, -slip.imaginary});
+    }
+    for (std::size_t earlier = index; earlier-- > 0;) {
+      rotations[earlier] = remove_rotation(rotations[earlier + 1], slip);
+    }
+    return reference;
+  }
+
+  IntegerPhasor sum_currents(std::size_t index, const ReferenceSample& reference, std::size_t core) const {
+    return remove_rotation(sum_sequence(index, core), reference.slip_rotations[index]);
+  }
+
+  IntegerPhasor compute_change(std::size_t index, const ReferenceSample& reference, std::size_t core) const {
+    return sum_currents(index, reference, core) - sum_sequence(reference.index, core);
   }
 
   /// Returns how many far ends have a polarizing voltage at `index`, and how many of those see `current` in the sector.
   std::pair<int, int> count_inflows(IntegerPhasor current, std::size_t index) const {
     std::pair<int, int> counts;
     for (const DeadStationReport* report : reports_) {
-      const IntegerPhasor voltage{report->samples[index].voltage[0], report->samples[index].voltage[1]};
+      const IntegerPhasor voltage = decode_voltage(report->samples[index]);
       if (compute_magnitude(voltage) >= kMinPolarizingVoltage) {
-        const IntegerPhasor center = voltage - get_quadrature(voltage);
         ++counts.first;
-        counts.second += 100 * compute_dot_product(current, center) >
-                                 kMinSectorCosinePercent * compute_magnitude(current) * compute_magnitude(center)
-                             ? 1
-                             : 0;
+        counts.second += is_in_sector(current, voltage) ? 1 : 0;
       }
     }
     return counts;
   }
 
-  /// Returns whether the change since `reference` flows into the zone, and exceeds the slope of the ends' changes.
-  bool has_inflow(std::size_t index, std::size_t reference, std::size_t core) const {
+  /// Returns the change that the slope of the ends' changes since `reference` allows.
+  std::int64_t compute_inflow_threshold(std::size_t index, const ReferenceSample& reference, std::size_t core) const {
     std::int64_t restraint = 0;
     for (const DeadStationReport* report : reports_) {
-      restraint += compute_magnitude(decode_sequence(report->samples[index], core, false) -
-                                     decode_sequence(report->samples[reference], core, false));
+      restraint += compute_magnitude(reference.compute_change(*report, index, core));
     }
+    return std::max(kMinInflow, restraint * settings_.slope1_percent / 100);
+  }
+
+  /// Returns whether the change since `reference` flows into the zone, and exceeds the slope of the ends' changes.
+  bool has_inflow(std::size_t index, const ReferenceSample& reference, std::size_t core) const {
     const IntegerPhasor change = compute_change(index, reference, core);
-    const auto [polarized_count, inflow_count] = count_inflows(change, reference);
-    return compute_magnitude(change) > std::max(kMinInflow, restraint * settings_.slope1_percent / 100) &&
-           polarized_count > 0 && inflow_count == polarized_count;
+    const auto [polarized_count, inflow_count] = count_inflows(change, reference.index);
+    return compute_magnitude(change) > compute_inflow_threshold(index, reference, core) && polarized_count > 0 &&
+           inflow_count == polarized_count;
+  }
+
+  /// Like has_inflow(), with each end's change taken against that end's own voltage. A clock error rotates both alike,
+  /// so it cannot turn a through current into an inflow here, nor can the angle between the ends in has_inflow().
+  bool has_aligned_inflow(std::size_t index, const ReferenceSample& reference, std::size_t core) const {
+    IntegerPhasor sum;
+    std::int64_t unaligned_magnitude = 0;
+    for (const DeadStationReport* report : reports_) {
+      const IntegerPhasor change = reference.compute_change(*report, index, core);
+      const IntegerPhasor voltage = decode_voltage(report->samples[reference.index]);
+      if (const std::int64_t magnitude = compute_magnitude(voltage); magnitude >= kMinAligningVoltage) {
+        sum += scale_phasor(multiply_by_conjugate(change, voltage), 1, magnitude);
+      } else {
+        unaligned_magnitude += compute_magnitude(change);
+      }
+    }
+    return compute_magnitude(sum) - unaligned_magnitude > compute_inflow_threshold(index, reference, core) &&
+           is_in_sector(sum, {kMinPolarizingVoltage, 0});
   }
 
   /// Returns whether the differential cannot be what a station exchanges after its relays have cleared a fault. Beside
   /// an export, a fault may instead show as an import or as a negative sequence.
-  bool exceeds_exchange(std::size_t index, std::size_t reference, std::size_t core) const {
+  bool exceeds_exchange(std::size_t index, const ReferenceSample& reference, std::size_t core) const {
     const auto is_import = [&](std::size_t sample) {
-      return count_inflows(sum_sequence(sample, core), reference).second > 0;
+      return count_inflows(sum_currents(sample, reference, core), reference.index).second > 0;
     };
-    return 100 * compute_differential(index, core) > kLoadMarginPercent * compute_differential(reference, core) ||
-           (!is_import(reference) &&
+    return 100 * compute_differential(index, core) > kLoadMarginPercent * compute_differential(reference.index, core) ||
+           (!is_import(reference.index) &&
             (is_import(index) || 2 * compute_magnitude(sum_sequence(index, core, true)) > get_pickup()));
   }
 
   /// Returns whether the newest change since `reference` is more than a fault in a far end's own bay can draw.
-  bool exceeds_stub_currents(std::size_t reference, std::size_t core) const {
+  bool exceeds_stub_currents(const ReferenceSample& reference, std::size_t core) const {
     std::int64_t stub_current = 0;
     for (const DeadStationReport* report : reports_) {
       stub_current += report->stub_current.get_value();
@@ -191,18 +284,19 @@ class DeadStationEvaluation {
   }
 
   bool operates_with_core(std::size_t first, std::size_t core) const {
-    const std::size_t reference = first - kReferenceDistance;
+    const ReferenceSample reference = make_reference(first - kReferenceDistance);
     const std::size_t settled = first + kSettlingDistance;
     const auto get_change = [&](std::size_t index) {
       return compute_magnitude(compute_change(index, reference, core));
     };
     // A swing changes the differential as much before the reference as after it.
-    const bool is_sudden = 3 * get_change(reference - kReferenceDistance) < get_change(settled);
+    const bool is_sudden = 3 * get_change(reference.index - kReferenceDistance) < get_change(settled);
     const bool still_flows =
         100 * get_change(kNewestSample) >=
         kMinRemainingPercent * std::max(get_change(kNewestSample - 1), get_change(kNewestSample - 2));
     for (std::size_t index = settled; index <= kNewestSample; ++index) {
-      if (!has_inflow(index, reference, core) || !exceeds_exchange(index, reference, core)) {
+      if (!has_inflow(index, reference, core) || !has_aligned_inflow(index, reference, core) ||
+          !exceeds_exchange(index, reference, core)) {
         return false;
       }
     }
@@ -230,10 +324,11 @@ class DeadStationEvaluation {
   bool may_be_inception(std::size_t index) const {
     const std::size_t before = index - 1;
     const std::size_t after = index + kSettlingDistance;
+    const ReferenceSample reference = make_reference(before);
     const auto shows_fault = [&](std::size_t core) {
       const std::int64_t negative_sequence_rise =
           compute_magnitude(sum_sequence(after, core, true)) - compute_magnitude(sum_sequence(before, core, true));
-      return has_inflow(after, before, core) &&
+      return has_inflow(after, reference, core) &&
              (negative_sequence_rise > kMinInflow / 2 ||
               (count_flags(before, DeadStationSample::kHasUndervoltageBit) == 0 && !has_voltage_risen(before, after) &&
                (compute_differential(after, core) > get_pickup() ||
@@ -258,9 +353,7 @@ class DeadStationEvaluation {
   bool has_voltage_risen(std::size_t before, std::size_t after) const {
     std::int64_t rise = 0;
     for (const DeadStationReport* report : reports_) {
-      const auto get_norm = [&](std::size_t index) {
-        return compute_norm({report->samples[index].voltage[0], report->samples[index].voltage[1]});
-      };
+      const auto get_norm = [&](std::size_t index) { return compute_norm(decode_voltage(report->samples[index])); };
       rise += get_norm(after) - get_norm(before);
     }
     return rise > 0;
@@ -268,7 +361,8 @@ class DeadStationEvaluation {
 
   /// An inflow that has ended leaves only the station's silence as the reason.
   RefusalReason find_refusal_reason(std::size_t onset) const {
-    if (!is_complete_ || !(has_inflow(kNewestSample, onset - 1, 0) || has_inflow(kNewestSample, onset - 1, 1))) {
+    const ReferenceSample reference = make_reference(onset - 1);
+    if (!is_complete_ || !(has_inflow(kNewestSample, reference, 0) || has_inflow(kNewestSample, reference, 1))) {
       return RefusalReason::missing_frames;
     }
     return is_usable(onset - 1) && is_usable(kNewestSample) ? RefusalReason::contradictory_evidence

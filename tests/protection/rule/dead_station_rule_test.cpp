@@ -48,6 +48,19 @@ class DeadStationRule : public testing::Test {
     }
   }
 
+  /// Advances the currents and the voltage of `end` by `degrees`, and by `degrees_per_sample` more at each sample.
+  void rotate_samples(std::size_t end, double degrees, double degrees_per_sample = 0) {
+    for (DeadStationSample& sample : reports[end].samples) {
+      const Phasor rotation = std::polar(1.0, degrees * std::numbers::pi / 180);
+      for (std::int8_t* parts : {&sample.mantissas[0], &sample.mantissas[4], &sample.voltage[0]}) {
+        const Phasor rotated = Phasor(parts[0], parts[1]) * rotation;
+        parts[0] = static_cast<std::int8_t>(std::lround(rotated.real()));
+        parts[1] = static_cast<std::int8_t>(std::lround(rotated.imag()));
+      }
+      degrees += degrees_per_sample;
+    }
+  }
+
   RuleResult evaluate_reports() const {
     return evaluate_dead_station(zone, zone.settings, kReportTick, {&reports[0], &reports[1]});
   }
@@ -67,6 +80,36 @@ TEST_F(DeadStationRule, WindowStartsOneDelayAfterTheFirstOperatingSample) {
   add_fault();
   EXPECT_EQ(evaluate_reports(),
             (RuleResult{.is_trip = true, .window = Window{zone.id, kDeadStationStage, kReportTick - 6ms}}));
+}
+
+TEST_F(DeadStationRule, NoClockErrorOfAFarEndTurnsAThroughFaultIntoATrip) {
+  for (int lag_degrees = 0; lag_degrees <= 90; lag_degrees += 5) {
+    const Phasor current_pu = std::polar(10.0, -lag_degrees * std::numbers::pi / 180);
+    for (int error_degrees = -180; error_degrees < 180; ++error_degrees) {
+      for (const std::size_t wrong_end : {0, 1}) {
+        for (const std::size_t end : {0, 1}) {
+          set_samples(end, 0, kOnset, 0.5, false);
+          set_samples(end, kOnset, kEnd, end == 0 ? current_pu : -current_pu, true);
+        }
+        rotate_samples(wrong_end, error_degrees);
+        ASSERT_FALSE(evaluate_reports().is_trip) << lag_degrees << " " << error_degrees << " " << wrong_end;
+      }
+    }
+  }
+}
+
+TEST_F(DeadStationRule, FaultTripsAtAnOffNominalFrequencyAndAThroughFaultDoesNot) {
+  constexpr double kDegreesPerSampleAndHertz = 360 * 0.008;
+  for (const double slip_hz : {-3.0, -1.0, -0.5, 0.5, 1.0, 3.0}) {
+    for (const bool is_internal : {true, false}) {
+      for (const std::size_t end : {0, 1}) {
+        set_samples(end, 0, kOnset, 0.5, false);
+        set_samples(end, kOnset, kEnd, Phasor{1, -5} * (end == 0 || is_internal ? 1.0 : -1.0), true);
+        rotate_samples(end, 0, slip_hz * kDegreesPerSampleAndHertz);
+      }
+      EXPECT_EQ(evaluate_reports().is_trip, is_internal) << slip_hz;
+    }
+  }
 }
 
 TEST_F(DeadStationRule, StepOfTheOnsetKeepsTheWindowAndALongerOneRestartsTheDelay) {
