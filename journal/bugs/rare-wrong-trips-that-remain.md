@@ -7,9 +7,6 @@
 | Symptom | Cause | Test (expected failure) |
 |---|---|---|
 | One trip signal is lost or delayed beyond the substation, and the failure stage of its sound breaker trips | The signal is not repeated before the timeout, and the currents equal those of a stuck breaker | `area.LostTripSignal.TripsNoBreakerFailureStageOfASoundBreaker` |
-| All clocks step back by 2 s, and all logs are lost. A command that the network delayed by those 2 s executes, if its line is faulted again at that time | Nothing ties a command to the present process of its receiver, such as an echo of its random number; see [staggered steps](../staggered-steps-tripped-healthy-lines.md#what-remains) | `simulation.RemainingLimits.CommandThatIsDelayedByTheSizeOfABackwardStepDoesNotExecute` |
-
-With a fault on an adjacent line in place of the second one, the interlock withheld the delayed command.
 
 **Not reproduced,** and so without a test:
 

@@ -142,9 +142,14 @@ struct TaggedGrant {
   Tag tag{};
 };
 
+/// Tells one process of a substation from its earlier ones, also if the clocks have stepped back. 0 is no process.
+using SubstationProcessId = std::uint32_t;
+
 /// Shows one substation that an epoch has started.
 struct EpochProof {
   StaticVector<TaggedGrant, kMaxWitnesses> grants;
+  /// From the substation's latest MembershipLease.
+  SubstationProcessId receiver_process = 0;
 };
 
 /// Why a substation would execute no command of a master.
@@ -159,13 +164,17 @@ struct MembershipProposal {
   Timestamp until;
   /// The epoch that the sender holds, or 0.
   Epoch held_epoch{};
-  /// Empty if the receiver's frames report `held_epoch`.
+  /// Has no grants if the receiver's frames report `held_epoch`.
   EpochProof proof;
   /// The delay within which the sender's commands reach most of the area's own substations, if it meets the deadline.
   /// A holder also counts the detour through its peer.
   std::optional<Duration> majority_delay;
   /// Between the sender and a receiving substation.
   CommandObstacle obstacle = CommandObstacle::none;
+  /// The latest epoch that the sender knows to have started.
+  Epoch started_epoch{};
+  /// The substations that have a vote in the sender's configuration.
+  std::uint16_t voter_count = 0;
 
   /// Returns whether the sender may change the witnesses of a holder, because only the sender can protect the area.
   bool overrides_holder(bool does_holder_reach_majority) const { return majority_delay && !does_holder_reach_majority; }
@@ -192,6 +201,7 @@ struct MembershipLease {
   Duration membership_proposal_delay{};
   /// From the latest membership proposal of the receiver's peer; CommandObstacle::no_timely_path if none is recent.
   CommandObstacle peer_obstacle = CommandObstacle::no_timely_path;
+  SubstationProcessId sender_process = 0;
 };
 
 /// From a fit master that hears no quorum of witnesses to its peer, which may answer with a PeerGrant.

@@ -91,6 +91,8 @@ struct Command {
 struct StagedDecision {
   static constexpr std::uint8_t kTypeCode = 3;
   ProvenDecision content;
+  /// See EpochProof.
+  SubstationProcessId receiver_process = 0;
 };
 
 /// From a substation to both masters. Each forwards it to its peer.

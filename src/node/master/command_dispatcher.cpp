@@ -246,7 +246,7 @@ Timestamp CommandDispatcher::transmit_decision(OpenDecision& decision, const Rol
       relay_requests.push_back(detours_.make_request());
       relay_targets.push_back(&target);
     } else {
-      sent_at = send_copy(target, StagedDecision{content}, now);
+      sent_at = send_copy(target, StagedDecision{content, authority_.get_process_id(target.substation)}, now);
       authority_.on_decision_staged(target.substation, content.deadline, now);
     }
   }

@@ -19,7 +19,9 @@ void AreaMember::on_master_message(const Envelope& envelope, const Command& comm
 }
 
 void AreaMember::on_master_message(const Envelope& envelope, const StagedDecision& staged, Timestamp now) {
-  executor_.on_staged_decision(envelope.sender, staged.content, now);
+  if (authority_.is_for_this_process(staged.receiver_process, staged.content.epoch)) {
+    executor_.on_staged_decision(envelope.sender, staged.content, now);
+  }
 }
 
 void AreaMember::on_master_message(const Envelope& envelope, const MasterHeartbeat& heartbeat, Timestamp now) {
@@ -168,7 +170,7 @@ void AreaMember::restore_snapshot(const SubstationSnapshot& snapshot) {
   }
   for (const SubstationSnapshot::AreaState& state : snapshot.areas) {
     if (state.area == area_.id) {
-      authority_.adopt_epoch(state.epoch);
+      authority_.restore_epoch(state.epoch);
       executor_.resume_execution();
       order_receiver_.set_recovered(state.has_all_orders);
       if (state.covered_until && !snapshot.measurements.empty() && snapshot.layout == get_layout(station_.config)) {

@@ -59,7 +59,7 @@ ConnectivityTable::ConnectivityTable(const AreaConfig& area) : timing_(area.timi
 
 void ConnectivityTable::reset_links() {
   for (SubstationLink& link : links_) {
-    link = {link.node};
+    link = {.node = link.node, .process_id = link.process_id};
   }
 }
 

@@ -38,6 +38,7 @@ struct SubstationLink {
   Timestamp frame_received_at = Timestamp::min();
   Timestamp membership_lease_received_at = Timestamp::min();
   WitnessLease lease;
+  SubstationProcessId process_id = 0;
   bool has_config_mismatch = false;
   /// When the last two consecutive decisions ended as Verdict::past_deadline, latest first.
   std::array<Timestamp, 2> late_command_times{Timestamp::min(), Timestamp::min()};

@@ -250,7 +250,13 @@ EpochProof MasterAuthority::get_proof(NodeId target, Timestamp now) const {
   }
   EpochProof proof = proofs_.get_proof(target);
   peer_grants_.append_tag(target, now, proof);
+  proof.receiver_process = get_process_id(target);
   return proof;
+}
+
+SubstationProcessId MasterAuthority::get_process_id(NodeId substation) const {
+  const SubstationLink* link = substations_.find_link(substation);
+  return link == nullptr ? 0 : link->process_id;
 }
 
 WitnessList MasterAuthority::list_relay_witnesses(NodeId target, Timestamp now) const {
@@ -424,6 +430,7 @@ void MasterAuthority::send_membership_proposals(Timestamp now) {
     timers_.next_membership_proposal_at += kMembershipProposalRoundLength / std::ssize(links);
     const SubstationLink& link = links[membership_proposal_index_++ % links.size()];
     MembershipProposal membership_proposal = make_membership_proposal(now);
+    membership_proposal.proof.receiver_process = link.process_id;
     membership_proposal.obstacle = link.find_obstacle(area_.timing, now);
     if (link.reported_epoch < membership_proposal.held_epoch) {
       membership_proposal.proof = get_proof(link.node, now);
@@ -463,13 +470,14 @@ Bid MasterAuthority::make_bid(Timestamp now) const {
 
 MembershipProposal MasterAuthority::make_membership_proposal(Timestamp now) const {
   const WitnessSet& witnesses = membership_.get_witnesses();
-  return {area_.id,
-          witnesses.generation,
-          witnesses.members,
-          now + kWitnessLeaseLength,
-          get_held_epoch(now).value_or(Epoch{}),
-          EpochProof{},
-          majority_delay_};
+  return {.area = area_.id,
+          .generation = witnesses.generation,
+          .members = witnesses.members,
+          .until = now + kWitnessLeaseLength,
+          .held_epoch = get_held_epoch(now).value_or(Epoch{}),
+          .majority_delay = majority_delay_,
+          .started_epoch = started_epoch_,
+          .voter_count = static_cast<std::uint16_t>(substations_.get_voters().size())};
 }
 
 bool MasterAuthority::is_peer_healthy(Timestamp now) const {

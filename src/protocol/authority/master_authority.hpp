@@ -94,6 +94,7 @@ class MasterAuthority {
   /// Returns MasterHeartbeat::epoch_lead.
   std::optional<Duration> get_epoch_lead() const;
   EpochProof get_proof(NodeId target, Timestamp now) const;
+  SubstationProcessId get_process_id(NodeId substation) const;
   /// Returns the witnesses that can relay a command to `target`; none while the detour through the peer is timely.
   WitnessList list_relay_witnesses(NodeId target, Timestamp now) const;
   /// Returns whether the witnesses hear the peer although a path between the masters has failed.

@@ -11,6 +11,8 @@ constexpr Duration kReplacementTimeout = 75ms;
 constexpr Duration kMaxCandidateDelay = kMaxWitnessDelay + kDelayTolerance / 2;
 /// Reviews are counted, not timed, so that a pause of this master replaces no witness. The primary acts first.
 constexpr std::array<std::size_t, 2> kRequiredReviewCounts{20, 32};
+/// In a smaller area, the further vote that a tie-break can cost the standby is too large a share.
+constexpr std::size_t kMinTieBreakVoterCount = 7;
 
 }  // namespace
 
@@ -40,6 +42,7 @@ void Membership::resume_at(Timestamp now) {
 
 const WitnessLease& Membership::answer_membership_proposal(const MembershipProposal& membership_proposal,
                                                            Timestamp now) {
+  is_peer_count_equal_ = membership_proposal.voter_count == lease_ends_.size();
   voter_.adopt_witnesses(membership_proposal.generation, membership_proposal.members, now);
   return voter_.extend_lease(membership_proposal.until, now);
 }
@@ -55,6 +58,7 @@ void Membership::on_membership_lease(const Envelope& envelope, const MembershipL
     link->outbound_delay.add_sample(membership_lease.membership_proposal_delay, is_first);
     link->inbound_delay.add_sample(envelope.received_at - envelope.sent_at, is_first);
     link->peer_obstacle = membership_lease.peer_obstacle;
+    link->process_id = membership_lease.sender_process;
     lease = &link->lease;
   } else if (!is_master(area_, envelope.sender)) {
     return;
@@ -117,6 +121,19 @@ void Membership::review_witnesses(const WitnessLinks& links, bool holds_authorit
   }
 }
 
+std::size_t Membership::count_required_votes() const {
+  const std::size_t count = lease_ends_.size();
+  const std::size_t majority = count / 2 + 1;
+  if (count < kMinTieBreakVoterCount) {
+    return majority;
+  }
+  // Half is enough for the primary. The other half is a majority if the standby's files have one voter more or fewer.
+  if (master_index_ == 0) {
+    return count % 2 == 0 && is_peer_count_equal_ ? majority - 1 : majority;
+  }
+  return count % 2 == 1 && !is_peer_count_equal_ ? majority + 1 : majority;
+}
+
 Timestamp Membership::compute_appointed_until(const WitnessSet& witnesses, Timestamp now) {
   const Duration error_bound = area_.authority.clock_error_bound;
   const auto get_end = [&](const WitnessLease& lease) {
@@ -128,7 +145,9 @@ Timestamp Membership::compute_appointed_until(const WitnessSet& witnesses, Times
     const auto voters = substations_.get_voters();
     std::transform(voters.begin(), voters.end(), lease_ends_.begin(),
                    [&](const SubstationLink& link) { return get_end(link.lease); });
-    until = std::max(until, select_majority_value(lease_ends_));
+    const auto last_vote = lease_ends_.begin() + static_cast<std::ptrdiff_t>(count_required_votes() - 1);
+    std::ranges::nth_element(lease_ends_, last_vote, std::greater<>());
+    until = std::max(until, *last_vote);
   }
   return std::min(until, get_end(voter_.get_lease()));
 }

@@ -6,7 +6,7 @@
 
 namespace wabp {
 
-/// A master's view of the witness set. A set is appointed by both masters, or by one and most of the substations.
+/// A master's view of the witness set. A set is appointed by both masters, or by one and a quorum of the substations.
 class Membership {
  public:
   Membership(const AreaConfig& area, NodeId self, ConnectivityTable& substations);
@@ -30,6 +30,8 @@ class Membership {
   void record_peer_claim(NodeId reporter, Timestamp until);
   /// Returns whether to follow a substation that votes for `witnesses`. One faulty substation must not change the set.
   bool is_confirmed(const WitnessSet& witnesses, Timestamp now) const;
+  /// Returns the size of the substations' quorum; see spec/tie_break.pml.
+  std::size_t count_required_votes() const;
   Timestamp compute_appointed_until(const WitnessSet& witnesses, Timestamp now);
   WitnessList select_members(const WitnessLinks& links, bool may_reinstate, Timestamp now) const;
 
@@ -38,6 +40,8 @@ class Membership {
   ConnectivityTable& substations_;
   Voter voter_;
   WitnessLease peer_lease_;
+  /// The latest proposal of the peer that this process has received had this master's count of voters.
+  bool is_peer_count_equal_ = false;
   WitnessSet witnesses_;
   Timestamp appointed_until_;
   Timestamp resumed_at_ = kNever;

@@ -17,6 +17,8 @@ SubstationAuthority::SubstationAuthority(const AreaConfig& area, NodeId self, co
                                          MessageSender& sender, Timestamp start)
     : area_(area),
       self_(self),
+      // Two processes do not start at one reading of the clock's nanoseconds.
+      process_id_(std::max(static_cast<SubstationProcessId>(start.time_since_epoch().count()), SubstationProcessId{1})),
       authenticator_(authenticator),
       sender_(sender),
       voter_(area),
@@ -92,7 +94,15 @@ void SubstationAuthority::on_epoch_lead(Duration lead, Timestamp now) {
   witness_.set_epoch_lead(lead);
 }
 
+bool SubstationAuthority::is_for_this_process(SubstationProcessId receiver_process, Epoch epoch) const {
+  // A master that is cut off from this substation knows an earlier process or none, and commands through its peer.
+  return receiver_process == process_id_ || receiver_process == 0 || any_of_equal(confirmed_epochs_, epoch);
+}
+
 bool SubstationAuthority::verify_proof(Epoch epoch, const EpochProof& proof, Timestamp issued_at, Timestamp now) {
+  if (!is_for_this_process(proof.receiver_process, epoch)) {
+    return false;
+  }
   if (epoch <= current_epoch_) {
     return epoch == current_epoch_ && epoch != Epoch{};
   }
@@ -147,6 +157,9 @@ bool SubstationAuthority::is_witness() const { return any_of_equal(voter_.get_le
 void SubstationAuthority::on_membership_proposal(const Envelope& envelope,
                                                  const MembershipProposal& membership_proposal, Timestamp now) {
   const std::size_t master_index = get_master_index(area_, envelope.sender);
+  if (membership_proposal.proof.receiver_process == process_id_) {
+    confirmed_epochs_[master_index] = membership_proposal.started_epoch;
+  }
   const bool is_holding =
       get_master_index(membership_proposal.held_epoch) == master_index &&
       verify_proof(membership_proposal.held_epoch, membership_proposal.proof, envelope.sent_at, now);
@@ -162,9 +175,10 @@ void SubstationAuthority::on_membership_proposal(const Envelope& envelope,
   const WitnessLease& lease = voter_.extend_lease(now >= voting_from_ ? membership_proposal.until : Timestamp{}, now);
   const CommandObstacle peer_obstacle =
       now < peer_report.valid_until ? peer_report.obstacle : CommandObstacle::no_timely_path;
-  sender_.send_message(
-      envelope.sender,
-      MembershipLease{area_.id, lease, is_peer_holding, envelope.received_at - envelope.sent_at, peer_obstacle}, now);
+  sender_.send_message(envelope.sender,
+                       MembershipLease{area_.id, lease, is_peer_holding, envelope.received_at - envelope.sent_at,
+                                       peer_obstacle, process_id_},
+                       now);
 }
 
 void SubstationAuthority::on_grant(NodeId witness, const Grant& grant, Timestamp now) {
@@ -205,6 +219,11 @@ void SubstationAuthority::adopt_epoch(Epoch epoch) {
   current_epoch_ = std::max(current_epoch_, epoch);
   highest_epoch_ = std::max(highest_epoch_, epoch);
   witness_.on_epoch_adopted(epoch);
+}
+
+void SubstationAuthority::restore_epoch(Epoch epoch) {
+  adopt_epoch(epoch);
+  confirmed_epochs_.fill(epoch);
 }
 
 std::optional<Epoch> SubstationAuthority::find_granted_epoch(const GrantTally& tally, Timestamp now) const {

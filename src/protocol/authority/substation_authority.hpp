@@ -28,10 +28,15 @@ class SubstationAuthority {
   void on_disturbance(Timestamp now) { witness_.on_disturbance(now); }
   /// Returns true if `epoch` is the current epoch, or a higher one that `proof` shows to have started, and adopts it.
   bool verify_proof(Epoch epoch, const EpochProof& proof, Timestamp issued_at, Timestamp now);
+  /// Returns false for a message that may be from before the start of this process and a backward step of the clocks:
+  /// it is for another process, and no master that knows this one has named its `epoch`.
+  bool is_for_this_process(SubstationProcessId receiver_process, Epoch epoch) const;
   /// Adopts `epoch` and returns true if is_epoch_held().
   bool adopt_held_epoch(Epoch epoch, Timestamp now);
-  /// `epoch` must be known to have started, as is one that this substation's previous process had adopted.
+  /// `epoch` must be known to have started.
   void adopt_epoch(Epoch epoch);
+  /// Takes the current epoch of the process that this one replaces.
+  void restore_epoch(Epoch epoch);
   /// Reports `epoch` to the masters from now on. It does not become current, because the clock may have stepped since.
   void on_stored_epoch(Epoch epoch) { stored_epoch_ = epoch; }
 
@@ -55,6 +60,7 @@ class SubstationAuthority {
 
   const AreaConfig& area_;
   NodeId self_;
+  SubstationProcessId process_id_;
   const TagAuthenticator& authenticator_;
   MessageSender& sender_;
   Voter voter_;
@@ -79,6 +85,8 @@ class SubstationAuthority {
   /// The grant of the other master's watchdog.
   std::array<PeerLease, 2> peer_leases_;
   std::array<Timestamp, 2> claimed_until_;
+  /// MembershipProposal::started_epoch of the latest proposal for this process.
+  std::array<Epoch, 2> confirmed_epochs_{};
   /// From each master's latest membership proposal.
   struct MasterReport {
     bool reaches_majority = false;

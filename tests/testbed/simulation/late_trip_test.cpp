@@ -223,17 +223,19 @@ event = [{{at_ms = 100, action = "storm", count = 50, duration_ms = 3000}},
 }
 
 TEST(KnownLateTrips, LoneMasterReachesHalfOfItsSubstations) {
-  const double share = compute_on_time_share(R"(
+  constexpr std::string_view kScenario = R"(
 seed = 3
 duration_ms = 3700
 grid.substations = 40
 network.delay_ms = [2, 9]
-event = [{at_ms = 100, action = "kill", target = "standby"},
-         {at_ms = 200, action = "cut", target = "random_substations:20"},
-         {at_ms = 1500, action = "storm", count = 40, duration_ms = 2000}]
-)");
+event = [{{at_ms = 100, action = "kill", target = "{}"}},
+         {{at_ms = 200, action = "cut", target = "random_substations:20"}},
+         {{at_ms = 1500, action = "storm", count = 40, duration_ms = 2000}}]
+)";
   // About a quarter of the lines have both ends connected.
-  expect_known_failure("lone master without a majority", [&] { EXPECT_GE(share, 0.1); });
+  EXPECT_GE(compute_on_time_share(fmt::format(kScenario, "area0-standby")), 0.1);
+  const double share = compute_on_time_share(fmt::format(kScenario, "area0-primary"));
+  expect_known_failure("lone standby without a majority", [&] { EXPECT_GE(share, 0.1); });
 }
 
 }  // namespace

@@ -38,8 +38,26 @@ event = [
               testing::Each(testing::ContainsRegex(
                   "^P1: .* on records that differ|^P5: .* after the higher epoch|"
                   "^P4: .*(as late, although|counted the deadline|logs lack the fault|neither decided nor refused)")));
-  EXPECT_THAT(run.report.faults.at(0).latency, has_known_bug("a command from before a backward step executes",
-                                                             std::nullopt, testing::Optional(testing::Gt(2s))));
+  EXPECT_EQ(run.report.faults.at(0).latency, std::nullopt);
+}
+
+TEST(RemainingLimits, HolderThatIsCutFromARestartedSubstationStillCommandsItThroughItsPeer) {
+  // Whichever master holds authority knows only the former process of one substation.
+  const SimulatedRun run = simulate_remaining_limit(R"(
+seed = 3
+duration_ms = 1500
+grid.substations = 8
+network.delay_ms = [2, 3]
+event = [
+  {at_ms = 0, action = "cut", target = "area0-primary", peer = "s0001"},
+  {at_ms = 0, action = "cut", target = "area0-standby", peer = "s0002"},
+  {at_ms = 300, action = "restart", target = "s0001"},
+  {at_ms = 300, action = "restart", target = "s0002"},
+  {at_ms = 1300, action = "fault", element_name = "bus s0001 138kV", type = "abc"},
+  {at_ms = 1500, action = "fault", element_name = "bus s0002 138kV", type = "abc"}]
+)");
+  EXPECT_THAT(format_violations(run.report), testing::IsEmpty());
+  EXPECT_EQ(run.count_outcomes(FaultOutcome::on_time), 2);
 }
 
 // See journal/bugs/faults-that-one-live-master-does-not-trip.md.
