@@ -29,12 +29,20 @@ class NetworkMonitor {
     /// When the path last delivered a datagram in time, and one of kMaxDatagramSize.
     Timestamp delivered_at;
     Timestamp delivered_largest_at;
+    /// The datagrams that it has delivered in time since Peer::counted_from.
+    int delivered_count = 0;
+    /// The consecutive periods in which it delivered clearly fewer than the other path.
+    int lossy_period_count = 0;
   };
 
   struct Peer {
     std::array<Path, kMaxNetworkCount> paths;
     Timestamp heard_at;
+    Timestamp counted_from;
   };
+
+  /// Ends the period of the paths' counts once it is long enough.
+  static void compare_counts(Peer& peer, Timestamp now);
 
   Duration command_deadline_;
   boost::unordered_flat_map<NodeId, Peer> peers_;

@@ -69,8 +69,11 @@ void Master::update_clock(const ClockReading& clock) {
 
 void Master::on_datagram(ByteSpan datagram, Timestamp received_at, const ClockReading& clock, NetworkIndex network) {
   update_clock(clock);
-  // The socket's queue can hold datagrams from before a backward step, which this one then follows.
-  if (received_at + kMaxBridgedStep < std::exchange(last_received_at_, received_at)) {
+  // The socket's queue can hold datagrams from before a backward step, which this one then follows. A stall
+  // between the reads of two sockets reorders their datagrams too, but dates none ahead of the clock.
+  const bool follows_future_datagram = now_ + kMaxBridgedStep < std::exchange(last_received_at_, received_at);
+  if (received_at + kMaxBridgedStep < std::exchange(last_receive_times_[network], received_at) ||
+      (follows_future_datagram && received_at <= now_)) {
     discard_records();
   }
   if (load_shedder_.should_shed(datagram, received_at, clock)) {

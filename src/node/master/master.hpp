@@ -106,6 +106,8 @@ class Master final : public Node, private DecisionListener, private FrameEvaluat
   DeadStationStage dead_stations_{config_, links_, endpoint_, *this};
 
   Timestamp now_;
+  /// By NetworkIndex.
+  std::array<Timestamp, kMaxNetworkCount> last_receive_times_{};
   Timestamp last_received_at_;
   Tick stream_until_;
   Epoch logged_epoch_{};

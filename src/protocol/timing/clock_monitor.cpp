@@ -41,6 +41,7 @@ ClockMonitor::ClockMonitor(const AreaConfig& area, std::size_t peer_count, const
       role_(role),
       peers_(peer_count),
       last_reading_(start),
+      updated_error_(start.max_error),
       starting_until_(start.monotonic + kWrongStepTimeout),
       last_agreement_(start.monotonic),
       last_synchronization_(start.monotonic) {
@@ -63,6 +64,7 @@ bool ClockMonitor::detect_fault(const ClockReading& clock) {
   if (has_stepped && start_error_) {
     *start_error_ += step;
   }
+  update_synchronization(previous);
   if (!update_holdover(clock.monotonic - previous.monotonic) || has_stepped) {
     net_step_ += has_stepped ? step : Duration{};
     is_good_ = is_approximately_right_ = false;
@@ -81,10 +83,21 @@ bool ClockMonitor::detect_fault(const ClockReading& clock) {
   return has_stepped || (was_good && !is_good_);
 }
 
+void ClockMonitor::update_synchronization(const ClockReading& previous) {
+  if (last_reading_.max_error < previous.max_error) {
+    updated_error_ = last_reading_.max_error;
+  }
+  // A clock that was not accurate at its last update relies on its peers, like one that was never synchronized.
+  const bool have_updates_ended =
+      updated_error_ <= error_bound_ + kErrorGrowthPerSecond &&
+      last_reading_.max_error - updated_error_ > kErrorGrowthPerSecond * (kMaxUpdateInterval.count() + 1);
+  is_synchronized_ = last_reading_.is_synchronized && !have_updates_ended;
+}
+
 bool ClockMonitor::update_holdover(Duration elapsed) {
-  const Duration change = last_reading_.is_synchronized ? -kCorrectionRateFactor * elapsed : elapsed;
+  const Duration change = is_synchronized_ ? -kCorrectionRateFactor * elapsed : elapsed;
   holdover_duration_ = std::clamp(holdover_duration_ + change, Duration{}, kMaxHoldoverDuration);
-  return last_reading_.is_synchronized || (is_good_ && holdover_duration_ < kMaxHoldoverDuration);
+  return is_synchronized_ || (is_good_ && holdover_duration_ < kMaxHoldoverDuration);
 }
 
 Duration ClockMonitor::get_holdover_error() const { return holdover_duration_ * kHoldoverDriftPpm / 1'000'000; }
@@ -113,7 +126,7 @@ void ClockMonitor::on_large_step(Tick tick) {
 void ClockMonitor::raise_alarms(AlarmSet& alarms) const {
   const Duration now = last_reading_.monotonic;
   alarms.raise_if(Alarm::clock_fault, !is_good_);
-  alarms.raise_if(Alarm::clock_holdover, is_good_ && !last_reading_.is_synchronized);
+  alarms.raise_if(Alarm::clock_holdover, is_good_ && !is_synchronized_);
   alarms.raise_if(Alarm::clock_offset, is_good_ && now - last_agreement_ > kOffsetAlarmDelay);
   alarms.raise_if(
       Alarm::clock_unsynchronized,

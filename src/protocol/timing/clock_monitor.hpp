@@ -83,6 +83,8 @@ class ClockMonitor {
   Duration find_majority_offset(Duration (PeerClock::*get_offset)() const);
   bool is_contradicted(Duration majority_offset, std::size_t report_count) const;
   void on_large_step(Tick tick);
+  /// The kernel reports synchronization for hours after the time daemon's last update, but raises its error meanwhile.
+  void update_synchronization(const ClockReading& previous);
   /// Returns false if the clock is not synchronized, and must not be trusted without that.
   bool update_holdover(Duration elapsed);
   void rotate_minima();
@@ -103,6 +105,9 @@ class ClockMonitor {
   ClockReading last_reading_;
   Duration last_step_{};
   Duration majority_offset_{};
+  /// ClockReading::max_error at the start, or when the time daemon last lowered it.
+  Duration updated_error_;
+  bool is_synchronized_ = true;
   bool is_good_ = false;
   bool is_approximately_right_ = false;
   bool is_holder_missing_ = false;

@@ -84,6 +84,41 @@ TEST_F(TwoNetworksTest, EachDirectionOfOnePathIsSupervisedForLossAndForDelay) {
   }
 }
 
+TEST_F(TwoNetworksTest, PartialLossOfOneNetworkRaisesItsAlarmUntilItEnds) {
+  Random random(1);
+  const auto set_loss = [&](double share) {
+    impair_copy = [&, share](const Copy& copy) {
+      return copy.network == 1 && random.draw_bernoulli(share) ? std::nullopt : std::optional(0ms);
+    };
+  };
+  set_loss(0.03);
+  run_for(7s);
+  EXPECT_THAT(summarize_status()["alarms"], testing::IsEmpty());
+  set_loss(0.3);
+  run_for(7s);
+  EXPECT_THAT(list_alarmed_substations(Alarm::network_b_failed), testing::SizeIs(area.substations.size()));
+  EXPECT_THAT(list_alarmed_substations(Alarm::network_a_failed), testing::IsEmpty());
+  set_loss(0);
+  run_for(7s);
+  EXPECT_THAT(summarize_status()["alarms"], testing::IsEmpty());
+}
+
+TEST_F(TwoNetworksTest, SocketThatIsReadLateIsNoBackwardStep) {
+  // The ends of the faulted line have different delays, so a master must keep the records of one for the other's.
+  impair_copy = [](const Copy& copy) {
+    return copy.network == 1 ? std::nullopt : std::optional(1ms * (to_underlying(copy.source) % 8));
+  };
+  run_for(1400ms);
+  const std::array<std::uint8_t, 1> datagram{};
+  for (int step = 0; step < 300; ++step) {
+    for (const NodeId master : area.masters) {
+      get_master(master).on_datagram(datagram, now - 20ms, read_clock(), 1);
+    }
+    run_for(1ms);
+  }
+  EXPECT_EQ(count_faults_cleared_by(TripOrigin::wabp), 1);
+}
+
 TEST_F(TwoNetworksTest, SmallMtuOfOneNetworkRaisesItsAlarm) {
   impair_copy = [&](const Copy& copy) {
     return copy.network == 1 && copy.source == substation && copy.size > 1000 ? std::nullopt : std::optional(0ms);

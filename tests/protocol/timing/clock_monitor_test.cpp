@@ -310,6 +310,36 @@ TEST_F(ClockMonitorTest, StaysGoodForAMinuteOfHoldoverWithAnAlarmAndAGrowingErro
   EXPECT_EQ(node.get_uncertainty().ahead, 0ms);
 }
 
+TEST_F(ClockMonitorTest, HoldoverStartsWhenTheKernelsErrorShowsNoUpdates) {
+  const auto run_without_updates = [this](int second_count) {
+    for (int second = 0; second < second_count; ++second) {
+      max_error += 500us;
+      run_for(1s);
+    }
+  };
+  run_without_updates(65);
+  EXPECT_FALSE(has_alarm(Alarm::clock_holdover));
+  run_without_updates(2);
+  EXPECT_TRUE(has_alarm(Alarm::clock_holdover));
+  run_without_updates(60);
+  EXPECT_FALSE(node.is_good());
+  max_error = 20us;
+  run_for(1s);
+  EXPECT_TRUE(node.is_good());
+  EXPECT_FALSE(has_alarm(Alarm::clock_holdover));
+}
+
+TEST_F(ClockMonitorTest, ClockThatWasNeverAccurateHasNoHoldoverBetweenRareUpdates) {
+  max_error = 5ms;
+  restart_node(ClockRole::substation);
+  for (int second = 0; second < 130; ++second) {
+    max_error += 500us;
+    run_for(1s);
+  }
+  EXPECT_TRUE(node.is_good());
+  EXPECT_TRUE(has_alarm(Alarm::clock_unsynchronized));
+}
+
 TEST_F(ClockMonitorTest, ThePermittedDriftEndsNoHoldoverOnAnyPath) {
   for (const Duration delay : {100us, 4000us}) {
     for (const ClockRole role : {ClockRole::master, ClockRole::substation}) {
