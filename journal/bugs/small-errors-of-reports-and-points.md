@@ -19,6 +19,4 @@
 
 **Not reproduced,** and so without a test:
 
-- A deadline counted from up to 0.14 ms after the last required frame, in two seeds that [now pass](../sweeps-of-the-fault-rule.md). The same violation, by 6 µs, shows in
-  `SteppedClocks.RefuseNoFaultOnceALargeStepIsTrusted`, where a line is faulted at the same tick in original and in repeated time. None showed in 335 further campaign runs.
 - A master's crash within a second of its refusal [left a short gap](needless-gap-beside-a-restarting-standby.md), once on 32 machines. That run was not repeated.

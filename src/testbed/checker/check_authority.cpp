@@ -17,16 +17,21 @@ class AuthorityCheck {
   AuthorityCheck(const RunAnalysis& analysis, Report& report) : analysis_(analysis), report_(report) {}
 
   void check_grants() {
-    std::map<std::pair<AreaId, NodeId>, MasterSpans> witness_spans;
+    // Grants state readings of the witness's clock, which are other instants after a backward step. check_claims()
+    // compares the two sides of a step in true time.
+    std::map<std::tuple<AreaId, NodeId, std::size_t>, MasterSpans> witness_spans;
     for (const GrantInterval& grant : analysis_.record.traffic.grants) {
-      witness_spans[{grant.area, grant.witness}][to_underlying(grant.epoch) % 2].push_back({grant.from, grant.until});
+      const std::size_t step_count = analysis_.get_timeline(grant.witness).count_backward_steps(grant.first_sent_at);
+      witness_spans[{grant.area, grant.witness, step_count}][to_underlying(grant.epoch) % 2].push_back(
+          {grant.from, grant.until});
       clock_nodes_[grant.area].insert(grant.witness);
     }
     for (const AreaConfig& area : analysis_.description.topology.areas) {
       clock_nodes_[area.id].insert(area.masters.begin(), area.masters.end());
     }
     for (const auto& [key, spans] : witness_spans) {
-      check_exclusive(key.first, spans, fmt::format("witness {} granted", analysis_.get_node_name(key.second)));
+      const auto& [area, witness, step_count] = key;
+      check_exclusive(area, spans, fmt::format("witness {} granted", analysis_.get_node_name(witness)));
     }
     for (const AreaConfig& area : analysis_.description.topology.areas) {
       const auto get_spans = [&](NodeId master) { return analysis_.held_times.at(master).get_spans(); };

@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "common/core/equipment_ports.hpp"
 #include "testbed/checker/evidence_times.hpp"
 #include "testbed/checker/promise_checks.hpp"
 
@@ -44,7 +45,13 @@ void check_stated_deadlines(const RunAnalysis& analysis, const IndexedWindow& wi
   for (const CommandTraffic* command : window.second.commands) {
     const NodeTimeline& timeline = analysis.get_timeline(command->master);
     const TimeSpan span{command->evidence_tick, command->first_sent_at};
-    if (timeline.is_down(span)) {
+    // Two faults at one tick of the original and of the repeated time share their window, but not their frames.
+    const auto is_of_other_fault = [&](const CommandTraffic* other) {
+      const auto [earlier, later] = std::minmax(command->first_sent_at, other->first_sent_at);
+      return other->master == command->master &&
+             timeline.get_clock_offset(earlier) - timeline.get_clock_offset(later) >= kMaxTickRegression;
+    };
+    if (timeline.is_down(span) || std::ranges::any_of(window.second.commands, is_of_other_fault)) {
       continue;
     }
     Timestamp latest = *find_stated_evidence_time(analysis, window, command->master);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/core/coverage.hpp"
 #include "common/core/equipment_ports.hpp"
 
 namespace wabp {
@@ -110,6 +111,12 @@ bool NodeTimeline::is_disk_replaced_near(Timestamp time) const {
 bool NodeTimeline::has_clock_step(TimeSpan span) const {
   return std::ranges::any_of(clock_events_, [&](const InjectedEvent* event) {
     return event->action == InjectedAction::clock_step && span.contains(event->at);
+  });
+}
+
+std::size_t NodeTimeline::count_backward_steps(Timestamp time) const {
+  return std::ranges::count_if(clock_events_, [&](const InjectedEvent* event) {
+    return event->at <= time && event->clock_offset < -kMaxBridgedStep;
   });
 }
 

@@ -42,6 +42,8 @@ class NodeTimeline {
   /// Returns the largest magnitude of the offset in `span`.
   Duration get_clock_error(TimeSpan span) const;
   bool has_clock_step(TimeSpan span) const;
+  /// Counts the steps up to `time` that set the clock back by over kMaxBridgedStep.
+  std::size_t count_backward_steps(Timestamp time) const;
   /// Returns each instant at which the clock showed `node_time`; if a step skipped it, the best approximation.
   std::vector<Timestamp> find_true_times(Timestamp node_time) const;
   /// A clock that stepped backwards shows some values more than once; this returns the instant nearest to `estimate`.

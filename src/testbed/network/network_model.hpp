@@ -67,6 +67,11 @@ class NetworkModel {
   /// that search off a real-time thread.
   InjectedConditions get_conditions(NodeId source, NodeId destination, Timestamp now);
 
+  /// Returns the delay of one network's path, with its largest jitter.
+  Duration get_max_delay(NodeId source, NodeId destination, NetworkIndex network, Timestamp now) {
+    return get_path(source, destination, network, now).conditions.delay + settings_.jitter;
+  }
+
  private:
   struct PathState {
     NetworkIndex network = 0;

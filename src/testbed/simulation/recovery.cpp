@@ -37,12 +37,27 @@ std::uint64_t count_rejected_datagrams(const TrafficCounters& traffic) {
 }  // namespace
 
 RecoveryCheck::RecoveryCheck(const Scenario& scenario, const Plan& plan,
-                             std::span<const std::unique_ptr<SimulatedNode>> nodes)
+                             std::span<const std::unique_ptr<SimulatedNode>> nodes, NetworkModel& network,
+                             Timestamp now)
     : plan_(plan),
       nodes_(nodes),
       has_failed_equipment_(std::ranges::any_of(scenario.events, is_lasting_equipment_failure)),
       had_failed_ct_(std::ranges::any_of(scenario.events, is_ct_failure)),
-      samples_(nodes.size()) {}
+      samples_(nodes.size()) {
+  for (const AreaConfig& area : plan.areas) {
+    for (const NodeId master : area.masters) {
+      std::vector<NodeId> peers = get_served_substations(area);
+      peers.push_back(get_peer_master(area, master));
+      for (const NodeId peer : peers) {
+        if (network.count_networks(master, peer) > 1 &&
+            network.get_max_delay(master, peer, 1, now) + kSendTime > area.timing.command_deadline) {
+          samples_[to_underlying(master)].has_slow_second_path = true;
+          samples_[to_underlying(peer)].has_slow_second_path = true;
+        }
+      }
+    }
+  }
+}
 
 std::vector<std::string> RecoveryCheck::find_defects(Duration elapsed) {
   std::vector<std::string> defects;
@@ -88,6 +103,8 @@ void RecoveryCheck::add_alarm_defects(const PlanNode& node, AlarmSet alarms, std
         return has_failed_equipment_ || had_failed_ct_;
       case Alarm::standing_differential:
         return has_failed_equipment_;
+      case Alarm::network_b_failed:
+        return sample.has_slow_second_path;
       case Alarm::datagrams_rejected:
       case Alarm::duplicate_node:
         return elapsed >= sample.last_rejection_at + kRejectionPause &&

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "node/master/master_status.hpp"
+#include "testbed/network/network_model.hpp"
 #include "testbed/scenario/scenario.hpp"
 #include "testbed/simulation/simulated_node.hpp"
 
@@ -18,7 +19,8 @@ class RecoveryCheck {
   static constexpr Duration kSampleInterval = 100ms;
 
   /// `plan` and `nodes`, which is indexed by NodeId, must outlive the check.
-  RecoveryCheck(const Scenario& scenario, const Plan& plan, std::span<const std::unique_ptr<SimulatedNode>> nodes);
+  RecoveryCheck(const Scenario& scenario, const Plan& plan, std::span<const std::unique_ptr<SimulatedNode>> nodes,
+                NetworkModel& network, Timestamp now);
 
   /// Describes each difference. Call it once in each kSampleInterval, `elapsed` after the last failure has ended.
   /// A held alarm counts only if its cause has recurred, or was too recent for it to end within kMaxRecoveryTime.
@@ -30,6 +32,8 @@ class RecoveryCheck {
     /// Of datagrams and commands, for the causes that raise a held alarm.
     std::uint64_t rejection_count = 0;
     Duration last_rejection_at{};
+    /// One of its intact paths on the second network takes longer than the command deadline, which raises an alarm.
+    bool has_slow_second_path = false;
   };
 
   void add_alarm_defects(const PlanNode& node, AlarmSet alarms, std::uint64_t rejection_count, Duration elapsed,

@@ -46,6 +46,16 @@ TEST(ClockOffset, HalfAnAreaThatDriftsByACycleTripsNoHealthyLine) {
   EXPECT_GT(simulate_offset_case(1, events, 7000, "bus").count_remote_trips(), 0);
 }
 
+TEST(ClockOffset, MastersThatAreTwoCyclesApartCauseNoViolation) {
+  for (const char* master : {"area0-primary", "area0-standby"}) {
+    std::string events;
+    for (const char* target : {master, "s0001", "s0003", "s0005", "s0007"}) {
+      events += fmt::format("{{at_ms = 300, action = 'clock_step', target = '{}', offset_ms = 33.3}},", target);
+    }
+    EXPECT_GT(simulate_offset_case(1, events, 1500, "bus").count_remote_trips(), 0) << master;
+  }
+}
+
 TEST(ClockOffset, NoDetourHidesADriftOfACycle) {
   for (const char* detour :
        {"target = 's0001', peer = 'masters', extra_delay_ms = 15", "target = 's0001', extra_delay_ms = 15",

@@ -80,9 +80,7 @@ TEST(SteppedClocks, RefuseNoFaultOnceALargeStepIsTrusted) {
     }
   });
   // One line is faulted at 500 ms, and again when the clocks repeat that time. Both faults have the same window.
-  EXPECT_THAT(format_violations(run.report),
-              testing::Each(testing::MatchesRegex("P4: area0-[a-z]+ counted the deadline for line s0000-s0001 138kV #1 "
-                                                  "\\(stage 1, start 500 ms\\) from 505.*")));
+  EXPECT_THAT(format_violations(run.report), testing::IsEmpty());
   EXPECT_GE(run.count_remote_trips(), 13);
   // This fault begins 1.1 s after the step.
   EXPECT_THAT(run.report.faults.at(10).outcome,

@@ -60,6 +60,18 @@ TEST(CorrectedClock, QuietAreaDoesNotStreamAfterABackwardStep) {
               is_idle);
 }
 
+TEST(CorrectedClock, WitnessMayGrantARepeatedReadingToTheOtherMaster) {
+  SimulatedRun run = simulate_corrected_clock(
+      4500,
+      "{at_ms = 0, action = 'clock_step', target = 'masters', offset_ms = 3000, duration_ms = 2000},"
+      "{at_ms = 0, action = 'clock_step', target = 'substations', offset_ms = 3000, duration_ms = 2000},"
+      "{at_ms = 3200, action = 'kill', target = 'holder'}, {at_ms = 4500, action = 'fault'},");
+  for (GrantInterval& grant : run.record.traffic.grants) {
+    grant.from -= grant.first_sent_at > run.record.description->started_at + 3200ms ? 50ms : 0ms;
+  }
+  EXPECT_THAT(format_violations(check_run(run.record)), testing::Contains(testing::ContainsRegex("witness .* both")));
+}
+
 SimulationResult simulate_recovery(const std::string& events) {
   const Scenario scenario = parse_scenario(
       fmt::format("seed = 3\nduration_ms = 2000\ngrid.substations = 6\nnetwork.delay_ms = [2, 4]\nevent = [{}]",
