@@ -33,3 +33,18 @@ The probes replace those that supervised the direct path, at the same rate, and 
 30 runs of `mixed` from seed 9900000, with the other fixes of that day too, had 1,780 of 2,630 on time against 1,781 of 2,628.
 
 After a restart or a step, a line stays refused while no route between its ends is under 13 ms (up to 15 ms with voltages). That takes a cut and a restart together.
+
+## Sweep
+
+`bench/clocks/offset_sweep.py WABP --seed 440000 --runs 1000` on e5a5b4db: offsets of up to three cycles, by a step or a drift of 1,000 to 10,000 ppm, 483 at 50 Hz and 498 with detours. Each run has 8 faults of buses and lines.
+
+| Wrong clocks | Runs | Healthy trips | On time | Late | Refused | Runs with another violation |
+|---|---|---|---|---|---|---|
+| One node | 307 | 0 | 2,136 | 5 | 315 | 0 |
+| Half an area | 334 | 0 | 1,427 | 214 | 1,031 | 17 |
+| A whole area | 359 | 0 | 1,904 | 147 | 821 | 0 |
+
+Release 0.7.0 tripped healthy lines in 2 of the first 16 runs. The 17 runs had [false violations](bugs/false-violations-under-wrong-clocks.md) of the checker.
+The runs list 178,588 refused windows of healthy zones: while its clock is distrusted, a substation refuses every zone at each disturbance. The sweep has no dead-station stage, and so missed [that trip](bugs/clock-error-tripped-a-silent-station.md).
+
+With `--right-clocks --seed 450000 --runs 150`, 77 of them beside a standby 6 ms slower, neither build refused any of 1,200 faults. 24 were late, all behind a detour, against 27 with 0.7.0.

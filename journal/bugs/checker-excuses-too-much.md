@@ -1,16 +1,14 @@
-# The checker excuses more than its exemptions' causes explain
+# The checker excused more than its exemptions' causes explain
 
 **Found by** a reviewer (a model) that read the checker of release 0.7.0.
 
-**Open.** Each test of `checker.ExcessExemptions` plants a violation, shows that it is reported, and then adds a condition that hides it although it cannot explain it.
+Each test of `checker.ExcessExemptions` plants a violation, and adds a condition just outside the exemption's cause.
 
-| Hidden violation | Cause | Test (expected failure) |
-|---|---|---|
-| A breaker-failure trip after a trip signal that was never sent | `is_caused_by_feed_outage()` accepts any outage in the timer's span if there is no signal | `FeedOutageExplainsNoBreakerFailureStageAfterATripSignalThatWasNeverSent` |
-| An inhibition without a valid order | `list_orders()` takes every logged order of a real run, and verifies no signature | `LoggedOrderWithoutAValidSignatureExplainsNoInhibition` |
-| A fault without a row, after a refused one | `select_refusal()` looks back by the trip delay, even past the earlier fault's end | `RefusalOfAFaultThatEndedDoesNotReportTheNextOneWithinTheTripDelay` |
-| The same, under a wrong clock | A refusal is indexed on both time scales, and can report a fault on each | `RefusalFromAWrongClockReportsOnlyOneOfTheFaultsThatItsDateFits` |
-| Refusals of healthy zones | `is_superseded_after_loss()` accepts a stall of any length, for any number of refusals | `OneShortStallExplainsNoRefusalsOfHealthyZonesSecondsEarlier` |
-| An epoch that is ahead of its clock | `bound_epoch_lead()` adds 1 s for a drift of any size | `DriftOfMicrosecondsExplainsNoEpochLeadOfMilliseconds` |
-
-The last rule also calls the protocol's own `is_from_future()`, so a defect in that function would hide itself. No input can show that while the function is right.
+| Hidden violation | The exemption now needs |
+|---|---|
+| A breaker-failure trip after a trip signal that was never sent | An outage of the feed within 20 ms of the execution, not anywhere in the timer's span |
+| An inhibition without a valid order | A signature by an operator of the plan, or by the run's `operator.key`. A record that was separated from that file accepts any signature |
+| A fault without a row, after a refused one | That the refusal's own fault had not ended 21 ms before this one began |
+| The same, under a wrong clock | A refusal whose date fits two faults reports one: the first without another report |
+| Refusals of healthy zones | A stall of 19 ms, not of any length. One lost datagram on a master's path still excuses a refusal that coverage supersedes |
+| An epoch that is ahead of its clock | That a master's clock fell back, or got ahead of its peer's, by more than the error bound. The checker no longer calls the protocol's `is_from_future()` |

@@ -1,9 +1,11 @@
-# A run's report omits the trips beside a blocked breaker
+# A run's report omitted the trips beside a blocked breaker
 
 **Found by** a developer (a model).
 
-**Symptom.** If one breaker of a faulted bus is blocked, the others open, but `tripped_breakers` in `report.json` is empty.
+**Symptom.** If one breaker of a faulted bus was blocked, the others opened, but `tripped_breakers` in `report.json` was empty.
 
-**Cause.** `add_decision()` in the checker lists a substation's breakers only for the verdict `executed`, not for `partly_blocked`.
+**Cause.** `add_decision()` in the checker listed a substation's breakers only for the verdict `executed`.
 
-**Open.** `PartlyBlockedTrip.ReportListsTheBreakersThatTripped` is expected to fail.
+**Fix.** For `partly_blocked` it lists those that received a trip signal.
+
+**Test.** `PartlyBlockedTrip.ReportListsTheBreakersThatTripped`.
