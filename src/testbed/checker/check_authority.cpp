@@ -34,9 +34,13 @@ class AuthorityCheck {
       check_exclusive(area, spans, fmt::format("witness {} granted", analysis_.get_node_name(witness)));
     }
     for (const AreaConfig& area : analysis_.description.topology.areas) {
-      const auto get_spans = [&](NodeId master) { return analysis_.held_times.at(master).get_spans(); };
-      check_exclusive(area.id, {get_spans(area.masters[0]), get_spans(area.masters[1])},
-                      "a peer or majorities granted");
+      const TimeSet overlaps =
+          analysis_.held_times.at(area.masters[0]).compute_intersection(analysis_.held_times.at(area.masters[1]));
+      for (const TimeSpan& overlap : overlaps.get_spans()) {
+        if (!is_repeated_time(area, overlap)) {
+          report_overlap(area.id, overlap, "a peer or majorities granted");
+        }
+      }
     }
   }
 
@@ -104,10 +108,44 @@ class AuthorityCheck {
   void check_exclusive(AreaId area, const MasterSpans& spans, std::string_view subject) {
     const TimeSet overlaps = TimeSet(spans[0]).compute_intersection(TimeSet(spans[1]));
     for (const TimeSpan& overlap : overlaps.get_spans()) {
-      report_breach(area, overlap,
-                    fmt::format("{} authority for both masters of area {} from {} to {}", subject, to_underlying(area),
-                                analysis_.format_time(overlap.from), analysis_.format_time(overlap.until)));
+      report_overlap(area, overlap, subject);
     }
+  }
+
+  /// Returns whether, of each two masters' terms that hold readings of `overlap`, the first was ended by a backward
+  /// step of its master's clock before the second started.
+  bool is_repeated_time(const AreaConfig& area, TimeSpan overlap) const {
+    std::vector<std::pair<Timestamp, NodeId>> starts;
+    for (const auto& [key, leader_term] : analysis_.leader_terms) {
+      if (key.first == area.id && leader_term.held.intersects(overlap)) {
+        starts.emplace_back(find_first_send(area.id, key.second).value_or(leader_term.started_at),
+                            get_epoch_master(area, key.second));
+      }
+    }
+    std::ranges::sort(starts);
+    const auto are_concurrent = [&](const auto& first, const auto& second) {
+      const NodeTimeline& timeline = analysis_.get_timeline(first.second);
+      return first.second != second.second &&
+             timeline.count_backward_steps(first.first) == timeline.count_backward_steps(second.first);
+    };
+    return starts.size() > 1 && std::ranges::adjacent_find(starts, are_concurrent) == starts.end();
+  }
+
+  /// Returns when the first witness granted `epoch`. Unlike LeaderTerm::started_at, that is always in true time.
+  std::optional<Timestamp> find_first_send(AreaId area, Epoch epoch) const {
+    std::optional<Timestamp> time;
+    for (const GrantInterval& grant : analysis_.record.traffic.grants) {
+      if (grant.area == area && grant.epoch == epoch) {
+        time = std::min(time.value_or(kNever), grant.first_sent_at);
+      }
+    }
+    return time;
+  }
+
+  void report_overlap(AreaId area, TimeSpan overlap, std::string_view subject) {
+    report_breach(area, overlap,
+                  fmt::format("{} authority for both masters of area {} from {} to {}", subject, to_underlying(area),
+                              analysis_.format_time(overlap.from), analysis_.format_time(overlap.until)));
   }
 
   void report_breach(AreaId area, TimeSpan span, const std::string& detail) {

@@ -51,8 +51,10 @@ RecoveryCheck::RecoveryCheck(const Scenario& scenario, const Plan& plan,
       for (const NodeId peer : peers) {
         if (network.count_networks(master, peer) > 1 &&
             network.get_max_delay(master, peer, 1, now) + kSendTime > area.timing.command_deadline) {
-          samples_[to_underlying(master)].has_slow_second_path = true;
-          samples_[to_underlying(peer)].has_slow_second_path = true;
+          // Both masters show a substation's alarm.
+          for (const NodeId node : {area.masters[0], area.masters[1], peer}) {
+            samples_[to_underlying(node)].has_slow_second_path = true;
+          }
         }
       }
     }

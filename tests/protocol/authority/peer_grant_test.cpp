@@ -112,7 +112,8 @@ TEST_F(PeerGrants, ProveOnlyTheGranteesEpochsUpToTheirEnd) {
   cut_witnesses();
   area.run_for(50ms);
   const Epoch epoch = area.get_master(kPrimary).get_held_epoch(area.get_time()).value();
-  const EpochProof proof = area.get_master(kPrimary).get_proof(static_cast<NodeId>(kTarget), area.get_time());
+  // It names no process, because each check restarts the substation.
+  const EpochProof proof{area.get_master(kPrimary).get_proof(static_cast<NodeId>(kTarget), area.get_time()).grants};
   const auto verify_proof = [&](Epoch proven_epoch, const EpochProof& checked_proof) {
     area.restart_node(kTarget);
     return area.get_substation(kTarget).verify_proof(proven_epoch, checked_proof, area.get_time(), area.get_time());
@@ -150,6 +151,8 @@ TEST(PeerGrantsInASmallArea, ProtectWhileNoWitnessCanBeReplaced) {
   }
   area.run_for(5s);
   area.restart_node(4);
+  // The masters learn of the new process with its first lease.
+  area.run_for(100ms);
   EXPECT_TRUE(area.run_decision(4));
   EXPECT_EQ(area.get_epoch_starts().size(), 2);
   for (const std::size_t master : {area.get_primary(), area.get_secondary()}) {

@@ -9,8 +9,9 @@ class EpochProofs : public AreaFixture {
     return area.get_master(area.find_holder().value()).get_proof(static_cast<NodeId>(target), area.get_time());
   }
 
-  /// Verifies `proof` at a substation that has just restarted.
-  bool verify_proof(const EpochProof& proof, Epoch epoch) {
+  /// Verifies `proof` at a substation that has just restarted. Only its grants count, since it names no process.
+  bool verify_proof(EpochProof proof, Epoch epoch) {
+    proof.receiver_process = 0;
     area.restart_node(kTarget);
     SubstationAuthority& substation = area.get_substation(kTarget);
     const bool is_valid = substation.verify_proof(epoch, proof, area.get_time(), area.get_time());
@@ -27,6 +28,21 @@ TEST_F(EpochProofs, StayValidThroughALongLeaderTerm) {
     area.run_for(301ms);
   }
   EXPECT_LT(get_encoded_size(get_holder_proof()), 140);
+}
+
+TEST_F(EpochProofs, ServeARestartedSubstationOnceAMasterKnowsItsProcess) {
+  const EpochProof former_proof = get_holder_proof();
+  const auto is_accepted = [&](const EpochProof& proof) {
+    return area.get_substation(kTarget).verify_proof(get_last_start().epoch, proof, area.get_time(), area.get_time());
+  };
+  area.restart_node(kTarget);
+  EXPECT_FALSE(is_accepted(former_proof));
+  area.run_for(100ms);
+  EXPECT_NE(get_holder_proof().receiver_process, former_proof.receiver_process);
+  EXPECT_TRUE(is_accepted(get_holder_proof()));
+  // The masters then confirm the epoch to the new process.
+  area.run_for(100ms);
+  EXPECT_TRUE(is_accepted(former_proof));
 }
 
 TEST_F(EpochProofs, AreCompleteAtTheFirstInstantOfALeaderTerm) {

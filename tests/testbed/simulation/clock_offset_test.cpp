@@ -47,13 +47,18 @@ TEST(ClockOffset, HalfAnAreaThatDriftsByACycleTripsNoHealthyLine) {
 }
 
 TEST(ClockOffset, MastersThatAreTwoCyclesApartCauseNoViolation) {
-  for (const char* master : {"area0-primary", "area0-standby"}) {
-    std::string events;
-    for (const char* target : {master, "s0001", "s0003", "s0005", "s0007"}) {
-      events += fmt::format("{{at_ms = 300, action = 'clock_step', target = '{}', offset_ms = 33.3}},", target);
-    }
-    EXPECT_GT(simulate_offset_case(1, events, 1500, "bus").count_remote_trips(), 0) << master;
+  std::string events =
+      "{at_ms = 1200, action = 'fault', element = 'bus', local_clear_ms = 80, reclose_after_ms = 150, "
+      "repeat = 6, every_ms = 450}";
+  for (const char* target : {"area0-primary", "s0001", "s0003", "s0004"}) {
+    events += fmt::format(", {{at_ms = 300, action = 'clock_step', target = '{}', offset_ms = 37.3}}", target);
   }
+  const Scenario scenario = parse_scenario(
+      fmt::format("duration_ms = 3500\ngrid.substations = 6\nnetwork.delay_ms = [2, 4]\nevent = [{}]", events),
+      "clock_offset.toml");
+  SimulatedRun run{.record = simulate_scenario(scenario, make_plan(scenario)).record};
+  EXPECT_THAT(format_violations(check_run(run.record)), testing::IsEmpty());
+  EXPECT_GT(run.count_remote_trips(), 0);
 }
 
 TEST(ClockOffset, NoDetourHidesADriftOfACycle) {
