@@ -103,8 +103,8 @@ def draw_offset_events(generator: random.Random, plan: Plan) -> tuple[list[str],
         change = {"action": "clock_drift", "drift_ppm": sign * drift_ppm, "duration_ms": drift_ms}
         first_fault_ms = OFFSET_START_MS + max(drift_ms - FAULT_INTERVAL_MS, 0)
     spread_ms = generator.choice([0, 0, 100])
-    events = [change | {"at_ms": OFFSET_START_MS + generator.randint(0, spread_ms), "target": target}
-              for target in targets]
+    events: list[Event] = [{**change, "at_ms": OFFSET_START_MS + generator.randint(0, spread_ms), "target": target}
+                           for target in targets]
     has_detour = generator.random() < 0.5
     events += draw_detours(generator, targets, area) if has_detour else []
     events += draw_faults(generator, plan, first_fault_ms, first_fault_ms + 3500)

@@ -63,7 +63,7 @@ TEST_F(EpochProofs, ServeASubstationThatWasCutOffDuringTheHandover) {
 }
 
 TEST_F(EpochProofs, CountTheOwnGrantOfARestartedWitness) {
-  EpochProof proof = get_holder_proof(0);
+  EpochProof proof{get_holder_proof(0).grants};
   std::ranges::sort(std::span(proof.grants.data(), proof.grants.size()), {}, &TaggedGrant::witness);
   proof.grants.resize(3);
   area.restart_node(0);
