@@ -251,8 +251,11 @@ class OutcomeCheck {
     return std::nullopt;
   }
 
-  /// Returns whether `breaker` received a signal from wabp at the time of `execution`.
-  bool has_trip_signal(TerminalId breaker, const CommandResult& execution) const {
+  /// Beside a blocked breaker, only the trip signals show which of the decision's breakers `execution` tripped.
+  bool has_tripped(TerminalId breaker, const CommandResult& execution) const {
+    if (execution.result.verdict != Verdict::partly_blocked) {
+      return execution.result.verdict == Verdict::executed;
+    }
     const auto trip = trips_.lower_bound({breaker, execution.true_time - kFilterMemory});
     return trip != trips_.end() && *trip <= std::pair(breaker, execution.true_time + kMaxBreakerTime);
   }
@@ -275,12 +278,10 @@ class OutcomeCheck {
           (execution->logged && !std::ranges::binary_search(execution->logged->breakers, breaker.terminal))) {
         continue;
       }
-      const Verdict verdict = execution->result.verdict;
-      if (verdict == Verdict::executed ||
-          (verdict == Verdict::partly_blocked && has_trip_signal(breaker.terminal, *execution))) {
+      if (has_tripped(breaker.terminal, *execution)) {
         result.tripped_breakers.push_back(breaker.terminal);
       }
-      if (verdict != Verdict::executed) {
+      if (execution->result.verdict != Verdict::executed) {
         continue;
       }
       const bool is_necessary = std::ranges::count(demand.necessary_breakers, breaker.terminal) > 0;
