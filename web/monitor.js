@@ -164,8 +164,7 @@ function createAreaTable(areas) {
     makeColumn("Area", "area"),
     {label: "State, age", getValue: (area) => [createBadge(area.state, STATE_COLORS[area.state]), " ", getAgeElement(area.area)]},
     {label: "Health", getValue: ({health = "unknown"}) => createBadge(health, STATE_COLORS[health])},
-    makeColumn("Holder", "holder"),
-    makeColumn("Epoch", "epoch"),
+    {label: "Holder, epoch", getValue: ({holder, epoch}) => [holder, " ", createElement("div", {class: "muted"}, epoch)]},
     {label: "Standby", getValue: (area) =>
       area.standby && (area.standby_fit ? createBadge("fit", "good") : createBadge("not fit", "bad"))},
     {label: "Lease", getValue: ({lease_ms: leaseMs = null, host_loss_on_time: isOnTime}) => leaseMs === null ? null :

@@ -21,6 +21,8 @@ ZONE_SIGNALS = ("zone_protected", "zone_healthy", "zone_blocked", "zone_in_shado
 OUTCOME_SIGNALS = {"on_time": "tripped", "inhibited": "trip_inhibited", "late": "trip_missed",
                    "unconfirmed": "trip_missed", "refused": "fault_refused", "cleared_by_main": "cleared_by_main"}
 SAMPLE_INTERVAL = 100 * MILLISECOND
+# A new process serves no client for 1 s, so what arrives sooner after a restart is from the previous one.
+MIN_START_TIME = 900 * MILLISECOND
 # A refusal waits this long for the reports that may supersede it.
 MAX_EVENT_DELAY = 3500 * MILLISECOND
 # The row of a refusal takes the id of its earliest window.
@@ -37,14 +39,20 @@ class Outstation:
     def __init__(self, history: History, name: str) -> None:
         self.history, self.name, self.master = history, name, history.node_ids[name]
         self.area = history.master_areas[self.master]
-        # By address: the times of receipt, and the values. None stands for invalid quality.
+        # By address: the times of the changes, and the values. None stands for invalid quality.
         self.times: dict[int, list[int]] = defaultdict(list)
         self.values: dict[int, list[bool | None]] = defaultdict(list)
         # By zone, signal and time tag: the times of receipt.
         self.pulses: dict[tuple[int, str, int], list[int]] = defaultdict(list)
         self.loss_times: list[int] = []
+        wrong_clock_spans = [(event.time, event.end or event.time) for event in history.clock_events[self.master]]
+        wrong_clock_spans += [(span[0], later[0]) for span, later in zip(wrong_clock_spans, wrong_clock_spans[1:])
+                              if abs(history.get_clock_offset(self.master, span[0])) > MILLISECOND]
         for received_at, address, value, time_tag in history.outstation_points[name]:
-            self.times[address].append(received_at)
+            # On a busy host, the client reads an event long after its time tag.
+            has_true_tag = time_tag and not overlaps(wrong_clock_spans, received_at - EVENT_DELAY, received_at)
+            time = min(time_tag or NEVER, received_at) if has_true_tag else received_at
+            self.times[address].append(max([time, *self.times[address][-1:]]))
             self.values[address].append(value)
             zone, offset = divmod(address - FIRST_ZONE_ADDRESS, ZONE_ADDRESS_COUNT)
             if value and time_tag and zone >= 0 and ZONE_SIGNALS[offset] in OUTCOME_SIGNALS.values():
@@ -55,7 +63,7 @@ class Outstation:
     def find_value(self, address: int, time: int) -> bool | None:
         """Returns None if the point is invalid, or if the master could not send its changes."""
         index = bisect_right(self.times[address], time)
-        if (index == 0 or self.history.is_down(self.master, self.times[address][index - 1] - SAMPLE_INTERVAL, time)
+        if (index == 0 or self.history.is_down(self.master, self.times[address][index - 1] - MIN_START_TIME, time)
                 or overlaps(self.history.pause_spans[self.master], time - SAMPLE_INTERVAL, time)):
             return None
         return self.values[address][index - 1]
@@ -102,7 +110,7 @@ def check_pulses(history: History) -> Iterator[str]:
             label = f"{outstation.name} sent `{signal}` for {history.format_window(window)}"
             if error := find_pulse_error(history, window, signal, (zone, "trip_inhibited", start) in outstation.pulses):
                 yield f"{label}, {error}"
-            if len(times) > 1 and not history.is_down(outstation.master, times[0] - SAMPLE_INTERVAL, times[-1]):
+            if len(times) > 1 and not history.is_down(outstation.master, times[0] - MIN_START_TIME, times[-1]):
                 yield f"{label} {len(times)} times"
             nearby_trips, nearby_refusals = ([other for other in windows if other.zone == zone and abs(
                 other.start - start) < 20 * MILLISECOND] for windows in (trips, refusals))
