@@ -11,6 +11,7 @@
 | After a pause, every substation read unreachable for one sample | The master's timeouts had expired because it had not run | A point that changes across a pause is invalid until the next sample confirms it. Clients wait for the first sample | `PointQuality.ChangeAcrossAPause*` |
 | The holder's points and metrics called zones unprotected that trip through its peer | Only the merged status of both masters credited that detour | The masters exchange each zone's verdict | `MisleadingStatus.HolderCreditsThePathsOfItsPeer`, `NeitherMasterCredits*` |
 | `host_loss_on_time` was true on paths of 3 ms to the masters and 9 ms back, where a host loss trips nothing | The round trip was taken as twice the delay from the witnesses | It is the bid's delay plus what the witness allows for its answer, from one function. The clock's uncertainty counts too | `MisleadingStatus.HostLossIsOnTime*` |
+| After a cut, `zone_locked_out` was off for one sample, although a breaker had tripped meanwhile. [The audit](../control-room-sweep.md) found it | Frames made the substation reachable before a heartbeat renewed its lockouts | They are unknown without a recent heartbeat | `MisleadingStatus.LockoutsAfterACut*` |
 | A partly blocked trip pulsed only `trip_inhibited`, although breakers opened | One pulse for each outcome | It pulses `tripped` too, and its text line has `executed_substations` | `PointQuality.PartlyBlockedTripPulsesTrippedToo` |
 
 **Cost.** Between the masters, 20 bytes a second for each zone, in existing datagrams. A failure of both masters' paths shows up to 50 ms later, and up to 175 ms later if they also lose each other.

@@ -23,7 +23,7 @@ struct SubstationLinkStatus {
   /// The alarms that the substation last reported, and that of a network that does not deliver its datagrams.
   AlarmSet alarms;
   CoreReport cores;
-  /// The substation has just started, and `cores` has its lockouts from before that.
+  /// `cores` has earlier lockouts, because the substation has just started, or only its frames arrive.
   bool has_unknown_lockouts = false;
   /// Of the keys that it runs with; 0 until its first heartbeat.
   std::uint32_t key_ring_digest = 0;

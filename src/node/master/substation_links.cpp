@@ -250,7 +250,7 @@ void SubstationLinks::fill_status(std::vector<SubstationLinkStatus>& statuses, T
                        .has_small_path_mtu = link.has_small_path_mtu,
                        .alarms = link.alarms,
                        .cores = link.cores,
-                       .has_unknown_lockouts = link.has_unknown_lockouts(),
+                       .has_unknown_lockouts = link.has_unknown_lockouts() || !is_heard(link.substation),
                        .key_ring_digest = link.key_ring_digest,
                        .duplicate_master = link.duplicate_master,
                        .path_delay = clock_monitor_.get_inbound_delay(index)};

@@ -90,18 +90,30 @@ FaultFacts::FaultFacts(const FaultHistory& fault) {
   }
 }
 
+/// A reason that names substations is the most specific one. Any master's outranks a substation's `no_holder`, which
+/// an explanation keeps even if it is superseded.
+int get_reason_rank(const Refusal& refusal) {
+  if (!refusal.substations.empty()) {
+    return 3;
+  }
+  if (refusal.reason == RefusalReason::no_holder) {
+    return 0;
+  }
+  return refusal.reason == RefusalReason::unexplained_differential ? 1 : 2;
+}
+
 void add_refusal(const FaultHistory& fault, OrderedJson& summary) {
   summary["outcome"] = fault.may_lack_decision ? get_name(Outcome::unconfirmed) : "refused";
   std::set<NodeId> substations;
+  int highest_rank = -1;
   for (const RefusalEntry& entry : fault.get_own_refusals()) {
     // One master's complete records of the clearance outweigh what other nodes missed.
     if (entry.refusal.reason == RefusalReason::cleared_by_main) {
       summary.update({{"outcome", get_name(entry.refusal.reason)}, {"reason", nullptr}});
       return;
     }
-    // A reason that names substations is the most specific one, and that of the reporter of last resort the least.
-    if (summary["reason"].is_null() || summary["reason"] == get_name(RefusalReason::unexplained_differential) ||
-        !entry.refusal.substations.empty()) {
+    if (const int rank = get_reason_rank(entry.refusal); rank > highest_rank || !entry.refusal.substations.empty()) {
+      highest_rank = rank;
       summary["reason"] = get_name(entry.refusal.reason);
     }
     substations.insert(entry.refusal.substations.begin(), entry.refusal.substations.end());

@@ -78,6 +78,29 @@ TEST_F(MisleadingStatus, NeitherMasterCreditsASubstationThatBothHaveLost) {
   }
 }
 
+TEST_F(MisleadingStatus, LockoutsAfterACutAreUnknownUntilAHeartbeatArrives) {
+  const NodeId master = area.masters[0];
+  const auto count_unknown_links = [&] {
+    return std::ranges::count_if(get_status(master).substations, [](const SubstationLinkStatus& link) {
+      return link.is_reachable && link.has_unknown_lockouts;
+    });
+  };
+  run_for(1s);
+  for (const NodeId substation : area.substations) {
+    cut_path(master, substation);
+  }
+  run_for(500ms);
+  extra_delays.clear();
+  std::ptrdiff_t unknown_count = 0;
+  for (int step = 0; step < 50; ++step) {
+    run_for(1ms);
+    unknown_count += count_unknown_links();
+  }
+  EXPECT_GT(unknown_count, 0);
+  run_for(50ms);
+  EXPECT_EQ(count_unknown_links(), 0);
+}
+
 TEST_F(MisleadingStatus, IsolatedStandbyDoesNotKnowTheStateOfItsArea) {
   run_for(1s);
   const NodeId holder = get_holder();

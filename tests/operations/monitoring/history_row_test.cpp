@@ -83,6 +83,18 @@ TEST_F(HistoryRows, RowHasTheReasonUnexplainedDifferentialOnlyWithoutAnother) {
   EXPECT_EQ(rows[2]["reason"], "unexplained_differential");
 }
 
+TEST_F(HistoryRows, MastersReasonOutranksThatOfASubstationWithAnyNodeId) {
+  const AreaCatalog catalog(primary);
+  const Window window = make_refusal(100).refusal.window;
+  for (const NodeId substation : {NodeId{0}, NodeId{200}}) {
+    FaultHistory fault{&catalog, window};
+    fault.entries.insert(encode_entry(RefusalEntry{substation, {window, RefusalReason::no_holder}}));
+    EXPECT_EQ(summarize_fault(fault)["reason"], "no_holder");
+    fault.entries.insert(encode_entry(RefusalEntry{kStandby, {window, RefusalReason::contradictory_evidence}}));
+    EXPECT_EQ(summarize_fault(fault)["reason"], "contradictory_evidence");
+  }
+}
+
 TEST_F(HistoryRows, FaultThatFollowsAClearanceHasItsOwnRow) {
   const auto make_clearance = [](NodeId master, int start_ms) {
     RefusalEntry entry = make_refusal(start_ms);
