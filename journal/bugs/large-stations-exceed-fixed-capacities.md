@@ -8,7 +8,5 @@
 |---|---|---|
 | On the required 10 Mbit/s, a storm in stations with listed switches refuses healthy zones, and a bus of 48 lines missed 7 of 8 faults | A station's urgent traffic grows with its terminals, and the requirement does not | `simulation.RequiredLink.CarriesAStormOfStationsWithListedSwitches` |
 | `--replace` interrupts a substation for 0.6 ms for each terminal | The new process evaluates 450 ticks of each terminal after the old one has closed its sockets | `area.LargeStation.ReplacementEvaluatesFewReadingsBeforeItSends` |
-| For up to 15 s after a start, zones that trip read `missing_frames` | A dry run's result lists 32 exceptions. Beyond that, the master verifies about one far end in each run | `area.LargeStation.ZonesReadProtectedSoonAfterAStart` |
-| One breaker's block makes the other zones read `orders_unknown` | The same 32 exceptions overflow, and `blocked` becomes the verdict of all unlisted zones | `area.LargeStation.BlockOfOneBreakerLeavesTheOtherZonesHealthy` |
 
 The second test counts the readings of the final snapshot. A fix that passes an earlier snapshot first must make it count only the last one.

@@ -21,11 +21,11 @@ ALARM_HOLD_TIME = 60_000 * MILLISECOND
 RECOVERY_TIME = 2000 * MILLISECOND
 MAX_LINGERING_STATUS_COUNT = 4
 EVENT_ALARMS = {CLOCK_STEP: "clock_fault", DISK_STALL: "disk_stalled", DISK_FULL: "disk_failed"}
-WARNINGS = {"clock_offset", "clock_unsynchronized", "disk_low"}
+WARNINGS = {"clock_offset", "clock_unsynchronized", "disk_low", "capacity_exceeded"}
 ROLLOUT_REASONS = {"rollout_awaits_files", "rollout_awaits_commit"}
 INHIBITIONS = {"operator_block", "shadow_mode", *ROLLOUT_REASONS}
 # These last beyond their cause, or have one that is no failure of the scenario.
-LASTING_ALARMS = {"clock_unsynchronized", "datagrams_rejected", *INHIBITIONS}
+LASTING_ALARMS = {"clock_unsynchronized", "datagrams_rejected", "capacity_exceeded", *INHIBITIONS}
 
 AreaStatus = dict[str, Any]
 

@@ -3,6 +3,8 @@
 #include <climits>
 #include <set>
 
+#include "common/core/capacity.hpp"
+
 namespace wabp {
 
 void CoreReport::add_condition(CoreCondition condition, std::size_t terminal_index, std::size_t terminal_count) {
@@ -10,6 +12,8 @@ void CoreReport::add_condition(CoreCondition condition, std::size_t terminal_ind
   if (bit / CHAR_BIT < decltype(bytes)::static_capacity) {
     bytes.resize(std::max(bytes.size(), bit / CHAR_BIT + 1));
     bytes[bit / CHAR_BIT] |= 1U << bit % CHAR_BIT;
+  } else {
+    count_overflow(Capacity::core_report);
   }
 }
 

@@ -22,7 +22,7 @@ struct CoreReport {
   /// For each CoreCondition in turn, one bit for each terminal. Trailing zero bytes are omitted.
   StaticVector<std::uint8_t, 255> bytes;
 
-  /// Has no effect past the capacity, which holds every condition of 407 terminals.
+  /// Only counts an overflow past the capacity, which holds every condition of 407 terminals.
   void add_condition(CoreCondition condition, std::size_t terminal_index, std::size_t terminal_count);
   bool has_condition(CoreCondition condition, std::size_t terminal_index, std::size_t terminal_count) const;
 };

@@ -15,7 +15,7 @@ namespace wabp {
 // Type codes 32 to 63. docs/internals/authority.md describes the protocol.
 
 inline constexpr std::size_t kMaxWitnesses = 5;
-inline constexpr std::size_t kMaxStagedTargets = 16;
+inline constexpr std::size_t kMaxStagedTargets = 64;
 inline constexpr std::size_t kMaxTagsPerMessage = 110;
 
 using WitnessList = StaticVector<NodeId, kMaxWitnesses>;

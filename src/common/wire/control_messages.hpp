@@ -38,13 +38,7 @@ struct OrderMergeProgress {
 using AreaList = StaticVector<AreaId, 32>;
 
 /// Appends those of `areas` that `list` lacks, up to its capacity.
-inline void add_areas(std::span<const AreaId> areas, AreaList& list) {
-  for (const AreaId area : areas) {
-    if (list.size() < list.capacity() && std::ranges::count(as_span(list), area) == 0) {
-      list.push_back(area);
-    }
-  }
-}
+void add_areas(std::span<const AreaId> areas, AreaList& list);
 
 struct OrderSyncState {
   std::uint64_t process_id = 0;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/core/alarm.hpp"
+#include "common/core/capacity.hpp"
 #include "common/wire/authenticator.hpp"
 
 namespace wabp {
@@ -52,6 +53,9 @@ Timestamp Endpoint::seal_and_send(NodeId destination, TrafficClass traffic_class
                        .flagged_sequence = is_watchdog_ ? kWatchdogSequence : entry->second.next_sequence++ | flag,
                        .sent_at = now});
     write_payload(encoder);
+    if (!encoder.is_valid()) {
+      count_overflow(Capacity::message_size);
+    }
   }
   const ByteSpan content = encoder.get_bytes();
   if (content.empty()) {

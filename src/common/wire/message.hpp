@@ -2,6 +2,7 @@
 
 #include <boost/mp11/algorithm.hpp>
 
+#include "common/core/traffic_class.hpp"
 #include "common/wire/authority_messages.hpp"
 #include "common/wire/control_messages.hpp"
 #include "common/wire/protection_messages.hpp"
@@ -30,6 +31,11 @@ class MessageSender {
   virtual ~MessageSender() = default;
   /// Sends `message` at once in one datagram whose header has the send time `now`. Returns the time after the send.
   virtual Timestamp send_message(NodeId destination, const Message& message, Timestamp now) = 0;
+  /// Sends `message` in `traffic_class`, or as `bulk` if the sender's link may have no room for it.
+  virtual void send_optional_message(NodeId destination, const Message& message, TrafficClass /*traffic_class*/,
+                                     Timestamp now) {
+    send_message(destination, message, now);
+  }
   /// Asks `relay` to pass on a copy of the latest datagram. A sender without a network does nothing.
   virtual void relay_last_datagram(NodeId /*relay*/, Timestamp /*now*/) {}
 };

@@ -13,6 +13,7 @@
 #include "common/wire/clock_messages.hpp"
 #include "common/wire/dead_station_messages.hpp"
 #include "common/wire/epoch_knowledge.hpp"
+#include "common/wire/list_page.hpp"
 #include "common/wire/record_block.hpp"
 
 namespace wabp {
@@ -131,11 +132,11 @@ struct RelayRequest {
   StaticVector<std::uint8_t, kMaxDatagramSize - 41> datagram;
 };
 
-/// The low 32 bits of each zone's ConfigHash.
-using ZoneHashList = StaticVector<std::uint32_t, 256>;
+/// A page of the low 32 bits of each zone's ConfigHash; see list_page.hpp.
+using ZoneHashList = StaticVector<std::uint32_t, 96>;
 
-using OpenEndList = StaticVector<TerminalId, 8>;
-using RecordingRequestList = StaticVector<Window, 2>;
+using OpenEndList = StaticVector<TerminalId, kMaxZoneTerminals>;
+using RecordingRequestList = StaticVector<Window, 32>;
 
 /// Periodic, from each master to each substation.
 struct MasterHeartbeat {
@@ -184,7 +185,7 @@ struct DryRun {
   EpochProof proof;
   /// As in MasterHeartbeat. The hashes are also present while the sender does not hear the receiver.
   std::uint64_t zone_digest = 0;
-  StaticVector<std::uint32_t, 128> zone_hashes;
+  ZoneHashList zone_hashes;
   Timestamp deadline;
   /// The delays to the sender from the receiver and from the sender's peer, if their datagrams arrive.
   std::optional<Duration> frame_delay;
@@ -219,9 +220,14 @@ struct DryRunResult {
   Timestamp time;
   /// Of every zone that `exceptions` lacks.
   DryRunVerdict common_verdict;
-  StaticVector<Exception, 32> exceptions;
+  /// A page; see list_page.hpp.
+  StaticVector<Exception, 64> exceptions;
 
-  DryRunVerdict get_verdict(ZoneId zone) const {
+  /// Returns nullopt if another page has the verdict.
+  std::optional<DryRunVerdict> find_verdict(ZoneId zone) const {
+    if (!is_key_in_page_range(exceptions, to_underlying(zone), &Exception::zone)) {
+      return std::nullopt;
+    }
     const auto match = std::ranges::find(as_span(exceptions), zone, &Exception::zone);
     return match == as_span(exceptions).end() ? common_verdict : match->verdict;
   }
@@ -236,10 +242,13 @@ struct PathProbe {
 
 /// The hashes of a zone with its settings and with its different alternate settings.
 struct AlternateHashes {
-  ConfigHash hash{};
-  ConfigHash alternate_hash{};
+  /// The low 32 bits.
+  std::uint32_t alternate_hash = 0;
+  /// The exclusive or of both hashes.
+  std::uint64_t difference = 0;
 };
-using AlternateHashList = StaticVector<AlternateHashes, 48>;
+/// A page; see list_page.hpp.
+using AlternateHashList = StaticVector<AlternateHashes, 24>;
 
 /// Periodic, from each substation to each master.
 struct SubstationHeartbeat {

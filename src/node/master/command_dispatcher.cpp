@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/core/capacity.hpp"
 #include "common/core/invariant.hpp"
 #include "protection/rule/breaker_selection.hpp"
 #include "protection/rule/config_hash.hpp"
@@ -118,7 +119,7 @@ void CommandDispatcher::dispatch_decision(const ZoneConfig& zone, const Window& 
 
 CommandDispatcher::OpenDecision& CommandDispatcher::open_decision(const ZoneConfig& zone, const Window& window,
                                                                   const Evidence& evidence, Timestamp evidence_at) {
-  if (open_decisions_.size() == kMaxOpenDecisions) {
+  if (!check_capacity(open_decisions_, Capacity::open_decisions)) {
     const auto oldest = std::ranges::min_element(open_decisions_, {}, &OpenDecision::close_at);
     close_decision(oldest - open_decisions_.begin(), false);
   }

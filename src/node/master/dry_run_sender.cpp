@@ -13,6 +13,8 @@ constexpr Duration kRelayHoldTime = 1s;
 constexpr std::size_t kStandbyRunStride = 7;
 /// A heartbeat must also pass a path with a small MTU.
 constexpr std::size_t kMaxSharedPayloadSize = 500;
+/// With the run's own, these hold the far ends of a full bus. They take at most 0.7 Mbit/s.
+constexpr int kMaxExtraDatagramsPerRun = 7;
 
 /// Returns whether one slow datagram, a handover or a replaced process can cause `verdict`, although a command's
 /// further copies would execute.
@@ -66,7 +68,14 @@ void DryRunSender::send_heartbeat(std::size_t link_index, const MasterHeartbeat&
   ++target.run_count;
   const std::optional<Epoch> epoch = authority_.get_held_epoch(now);
   DryRun run = epoch ? make_dry_run(link_index, *epoch, now) : DryRun{};
-  add_records(target, epoch || target.run_count % kStandbyRunStride == 0, run);
+  if (!target.remote_terminals.empty() && (epoch || target.run_count % kStandbyRunStride == 0)) {
+    const std::size_t turn = epoch ? target.run_count : target.run_count / kStandbyRunStride;
+    const RemoteTerminal& remote = target.remote_terminals[turn % target.remote_terminals.size()];
+    if (!target.zones[remote.target_zone_index].needs_records) {
+      try_add_record(remote.terminal, run);
+    }
+  }
+  add_needed_records(substation, target, run, now);
   if (epoch && std::ranges::any_of(target.zones, [&](const TargetZone& zone) {
         return zone.get_verdict(kRelayThreshold, now).verdict == Verdict::past_deadline;
       })) {
@@ -92,7 +101,7 @@ void DryRunSender::send_heartbeat(std::size_t link_index, const MasterHeartbeat&
   }
 }
 
-DryRun DryRunSender::make_dry_run(std::size_t link_index, Epoch epoch, Timestamp now) const {
+DryRun DryRunSender::make_dry_run(std::size_t link_index, Epoch epoch, Timestamp now) {
   const NodeId substation = links_.get_substation(link_index);
   DryRun run{.epoch = epoch,
              .zone_digest = links_.get_zone_digest(link_index),
@@ -104,9 +113,8 @@ DryRun DryRunSender::make_dry_run(std::size_t link_index, Epoch epoch, Timestamp
     run.proof = authority_.get_proof(substation, now);
   }
   if (links_.has_config_mismatch(link_index) || !run.frame_delay) {
-    const std::span hashes = links_.get_zone_hashes(link_index);
-    std::ranges::copy(hashes.first(std::min(hashes.size(), run.zone_hashes.capacity())),
-                      std::back_inserter(run.zone_hashes));
+    run.zone_hashes =
+        take_next_page<ZoneHashList>(links_.get_zone_hashes(link_index), targets_[link_index].next_hash_index);
   }
   if (std::chrono::abs(now - peer_envelope_.received_at) < kDryRunInterval) {
     run.forwarding_delay = peer_envelope_.received_at - peer_envelope_.sent_at;
@@ -114,20 +122,50 @@ DryRun DryRunSender::make_dry_run(std::size_t link_index, Epoch epoch, Timestamp
   return run;
 }
 
-void DryRunSender::add_records(const Target& target, bool has_routine_record, DryRun& run) const {
+bool DryRunSender::try_add_record(TerminalId terminal, DryRun& run) const {
+  const auto [tick, record] = engine_.find_newest_record(terminal);
+  if (record == nullptr) {
+    return true;
+  }
+  if (run.blocks.size() == run.blocks.capacity()) {
+    return false;
+  }
+  run.blocks.push_back({tick, blocks_.get_block(tick, *record)});
+  if (get_encoded_size(run) >= decltype(RelayRequest::datagram)::static_capacity - kHeaderSize - kMacSize) {
+    run.blocks.pop_back();
+    return false;
+  }
+  return true;
+}
+
+void DryRunSender::add_needed_records(NodeId substation, Target& target, DryRun& run, Timestamp now) {
+  DryRun extra_run;
+  int extra_count = 0;
+  const auto send_extra_run = [&] {
+    std::array<std::uint8_t, kMaxPayloadSize> buffer;
+    Encoder encoder(buffer);
+    encoder.write_with_type_code(extra_run);
+    endpoint_.send_payload(substation, encoder.get_bytes(), TrafficClass::routine, now);
+    extra_run.blocks.clear();
+  };
   const std::size_t count = target.remote_terminals.size();
-  const std::size_t first_index = run.epoch != Epoch{} ? target.run_count : target.run_count / kStandbyRunStride;
-  for (std::size_t offset = 0; offset < count && run.blocks.size() < run.blocks.capacity(); ++offset) {
-    const RemoteTerminal& remote = target.remote_terminals[(first_index + offset) % count];
-    if ((offset > 0 || !has_routine_record) && !target.zones[remote.target_zone_index].needs_records) {
+  for (std::size_t offset = 0; offset < count; ++offset, ++target.record_turn) {
+    // The masters go in opposite directions, so that they send different records.
+    const std::size_t index = target.record_turn % count;
+    const RemoteTerminal& remote =
+        target.remote_terminals[config_.id == config_.area.masters[0] ? index : count - 1 - index];
+    if (!target.zones[remote.target_zone_index].needs_records || try_add_record(remote.terminal, run) ||
+        try_add_record(remote.terminal, extra_run)) {
       continue;
     }
-    if (const auto [tick, record] = engine_.find_newest_record(remote.terminal); record != nullptr) {
-      run.blocks.push_back({tick, blocks_.get_block(tick, *record)});
+    send_extra_run();
+    if (++extra_count == kMaxExtraDatagramsPerRun) {
+      return;
     }
+    try_add_record(remote.terminal, extra_run);
   }
-  while (get_encoded_size(run) >= decltype(RelayRequest::datagram)::static_capacity - kHeaderSize - kMacSize) {
-    run.blocks.pop_back();
+  if (!extra_run.blocks.empty()) {
+    send_extra_run();
   }
 }
 
@@ -136,12 +174,16 @@ void DryRunSender::on_result(std::size_t link_index, const std::optional<DryRunR
   Target& target = targets_[link_index];
   target.reported_epoch = result ? result->epoch : Epoch{};
   if (!result) {
-    std::ranges::for_each(target.zones, [](TargetZone& zone) { zone.needs_records = true; });
+    for (TargetZone& zone : target.zones) {
+      zone.reported_verdict = {Verdict::incomplete_evidence};
+      zone.needs_records = true;
+    }
     return;
   }
   const Timestamp judged_at = envelope.received_at - (envelope.sent_at - result->time);
   for (TargetZone& zone : target.zones) {
-    const DryRunVerdict verdict = result->get_verdict(config_.zones[zone.zone_index].id);
+    const DryRunVerdict verdict = zone.reported_verdict =
+        result->find_verdict(config_.zones[zone.zone_index].id).value_or(zone.reported_verdict);
     zone.needs_records = verdict.verdict == Verdict::incomplete_evidence ||
                          verdict.verdict == Verdict::forged_evidence || verdict.verdict == Verdict::bad_clock;
     if (!is_transient(verdict.verdict) || is_transient(zone.get_verdict(kDryRunLifetime, judged_at).verdict)) {

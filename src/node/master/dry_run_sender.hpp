@@ -30,6 +30,8 @@ class DryRunSender {
     DryRunVerdict verdict;
     /// When the target reached `verdict`.
     Timestamp judged_at;
+    /// From the latest page of exceptions that covered the zone, even if it is transient.
+    DryRunVerdict reported_verdict{};
     /// The target has not verified the zone's remote records.
     bool needs_records = false;
 
@@ -48,15 +50,19 @@ class DryRunSender {
     std::vector<RemoteTerminal> remote_terminals;
     Epoch reported_epoch{};
     std::size_t run_count = 0;
+    std::size_t record_turn = 0;
+    std::size_t next_hash_index = 0;
     // Monotonic times.
     Duration next_run_at = Duration::min();
     Duration relay_until = Duration::min();
     std::size_t witness_relay_count = 0;
   };
 
-  DryRun make_dry_run(std::size_t link_index, Epoch epoch, Timestamp now) const;
-  /// Appends the records that `target` needs and, with `has_routine_record`, the next one in turn.
-  void add_records(const Target& target, bool has_routine_record, DryRun& run) const;
+  DryRun make_dry_run(std::size_t link_index, Epoch epoch, Timestamp now);
+  /// Appends the newest record of `terminal`, if there is one. Returns false if `run` has no room for it.
+  bool try_add_record(TerminalId terminal, DryRun& run) const;
+  /// Appends the records that `target` needs to `run`, and sends those that do not fit in runs without an epoch.
+  void add_needed_records(NodeId substation, Target& target, DryRun& run, Timestamp now);
 
   const MasterConfig& config_;
   Endpoint& endpoint_;

@@ -17,9 +17,7 @@ constexpr Duration kMaxBacklogForRequests = 16ms;
 void add_missing_records(RecordRequest& request, TerminalId terminal, Tick first_tick, Tick last_tick) {
   request.first_tick = request.terminals.empty() ? first_tick : std::min(request.first_tick, first_tick);
   request.last_tick = request.terminals.empty() ? last_tick : std::max(request.last_tick, last_tick);
-  if (request.terminals.size() < request.terminals.capacity()) {
-    request.terminals.push_back(terminal);
-  }
+  request.terminals.push_back(terminal);
 }
 
 }  // namespace
@@ -80,7 +78,8 @@ void GapDetector::on_timer(Timestamp now, Timestamp drained_until) {
     }
     const NodeId substation = table_.get_substation(index);
     if (!request.terminals.empty() &&
-        (index + 1 == terminals_.size() || table_.get_substation(index + 1) != substation)) {
+        (request.terminals.size() == request.terminals.capacity() || index + 1 == terminals_.size() ||
+         table_.get_substation(index + 1) != substation)) {
       sender_.send_message(substation, request, now);
       request.terminals.clear();
     }

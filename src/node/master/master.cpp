@@ -68,6 +68,7 @@ void Master::update_clock(const ClockReading& clock) {
 }
 
 void Master::on_datagram(ByteSpan datagram, Timestamp received_at, const ClockReading& clock, NetworkIndex network) {
+  const OverflowMonitor::Scope scope(overflows_);
   update_clock(clock);
   // The socket's queue can hold datagrams from before a backward step, which this one then follows. A stall
   // between the reads of two sockets reorders their datagrams too, but dates none ahead of the clock.
@@ -348,6 +349,8 @@ void Master::on_refusal(const Refusal& refusal) {
 }
 
 void Master::on_timer(const ClockReading& clock, Timestamp drained_until) {
+  const OverflowMonitor::Scope scope(overflows_);
+  overflows_.on_timer(clock.monotonic);
   update_clock(clock);
   clock_monitor_.set_holder_missing(!clock_monitor_.is_good() && links_.is_holder_unheard());
   authority_.on_timer(now_,
@@ -429,7 +432,7 @@ void Master::send_heartbeats(Duration monotonic, Timestamp evaluated_until) {
       heartbeat.no_report_from = std::max(heartbeat.no_report_from, to_tick(now_));
     }
     engine_.for_each_open_end(links_.get_substation(link_index), [&](TerminalId terminal) {
-      if (heartbeat.open_ends.size() < heartbeat.open_ends.capacity()) {
+      if (check_capacity(heartbeat.open_ends, Capacity::open_ends)) {
         heartbeat.open_ends.push_back(terminal);
       }
     });
@@ -451,6 +454,7 @@ void Master::fill_status(MasterStatus& status) const {
   status.log = log_.get_status();
   status.peer_log_alarms = refusals_.get_peer_log_alarms();
   status.traffic = endpoint_.get_counters();
+  status.overflows = overflows_.get_counts();
   status.records = engine_.get_counters();
   status.outcomes = dispatcher_.get_counters();
   status.covered_until = std::min(coverage_.get_covered_until(), durable_until_);
@@ -476,6 +480,7 @@ void Master::fill_status(MasterStatus& status) const {
                     impairment && impairment->reason == RefusalReason::standing_differential);
   }
   alarms.raise_if(Alarm::invariant_violated, has_violated_invariant());
+  alarms.raise_if(Alarm::capacity_exceeded, overflows_.has_recent_overflow());
   alarms.raise_if(Alarm::history_incomplete, !status.log.is_history_complete);
   alarms.raise_if(Alarm::datagrams_rejected, now_ < endpoint_.get_last_rejection_time() + kAlarmHoldTime);
   alarms.raise_if(Alarm::config_mismatch, links_.has_deadline_mismatch());

@@ -80,6 +80,7 @@ class Master final : public Node, private DecisionListener, private FrameEvaluat
   NodeId peer_;
   Transport& transport_;
   LogService& log_;
+  OverflowMonitor overflows_;
   Endpoint endpoint_;
   TagAuthenticator authenticator_;
   LoadShedder load_shedder_;

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "common/core/alarm.hpp"
+#include "common/core/capacity.hpp"
 #include "common/core/core_report.hpp"
 #include "common/wire/traffic_counters.hpp"
 #include "protection/decision/decision_engine.hpp"
@@ -68,6 +69,7 @@ struct MasterStatus {
   std::optional<NodeId> duplicate_node;
   LogStatus log;
   TrafficCounters traffic;
+  OverflowCounts overflows{};
   DecisionCounters records;
   WorkCounters work;
   OutcomeCounters outcomes;

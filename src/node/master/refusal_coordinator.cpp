@@ -1,5 +1,6 @@
 #include "node/master/refusal_coordinator.hpp"
 
+#include "common/core/capacity.hpp"
 #include "protection/rule/fault_rule.hpp"
 #include "protocol/replication/log_alarms.hpp"
 
@@ -192,7 +193,7 @@ void RefusalCoordinator::submit_refusal(const ZoneConfig& zone, const Refusal& r
     log_refusal(deferred);
     return;
   }
-  if (deferred_refusals_.full()) {
+  if (!check_capacity(deferred_refusals_, Capacity::deferred_refusals)) {
     log_refusal(deferred_refusals_.front());
   }
   deferred_refusals_.push_back(deferred);

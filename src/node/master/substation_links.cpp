@@ -41,17 +41,16 @@ SubstationLinks::SubstationLinks(const MasterConfig& config, MessageSender& send
     std::vector<ZoneTerminal> members = zone.terminals;
     members.insert(members.end(), zone.breakers.begin(), zone.breakers.end());
     const std::uint64_t hash = to_underlying(compute_config_hash(zone, zone.settings));
-    zone_hashes_.push_back(ConfigHash{hash});
     for (const NodeId substation : get_substations(members)) {
       Link& link = links_[indices_.at(substation)];
       link.zone_digest ^= hash;
-      // During a mismatch, the substation itself reports the zones that do not fit.
-      if (link.zone_hashes.size() < ZoneHashList::static_capacity) {
-        link.zone_hashes.push_back(static_cast<std::uint32_t>(hash));
-      }
+      link.zone_hashes.push_back(static_cast<std::uint32_t>(hash));
     }
   }
-  std::ranges::sort(zone_hashes_);
+  for (Link& link : links_) {
+    std::ranges::sort(link.zone_hashes);
+    link.alternate_differences.resize(link.zone_hashes.size());
+  }
   for (std::ptrdiff_t index = 0; index < std::ssize(links_); ++index) {
     links_[index].next_probe_at = clock_monitor.get_monotonic_time() + kPathProbeInterval * index / std::ssize(links_);
   }
@@ -115,6 +114,21 @@ bool SubstationLinks::on_records(std::size_t index, Tick tick, std::span<const T
   return link.last_tick != previous_tick;
 }
 
+void SubstationLinks::Link::update_alternate_mask(const SubstationHeartbeat& heartbeat) {
+  alternate_mask = 0;
+  if (std::ranges::count(heartbeat.zone_digests, zone_digest) > 0) {
+    return;
+  }
+  const std::span page = as_span(heartbeat.alternate_hashes);
+  for (std::size_t index = 0; index < zone_hashes.size(); ++index) {
+    if (is_key_in_page_range(heartbeat.alternate_hashes, zone_hashes[index], &AlternateHashes::alternate_hash)) {
+      const auto match = std::ranges::find(page, zone_hashes[index], &AlternateHashes::alternate_hash);
+      alternate_differences[index] = match != page.end() ? match->difference : 0;
+    }
+    alternate_mask ^= alternate_differences[index];
+  }
+}
+
 void SubstationLinks::on_heartbeat(std::size_t index, const SubstationHeartbeat& heartbeat, const Envelope& envelope) {
   Link& link = links_[index];
   if (heartbeat.alarms.contains(Alarm::no_holder) || heartbeat.alarms.contains(Alarm::clock_fault) ||
@@ -143,12 +157,7 @@ void SubstationLinks::on_heartbeat(std::size_t index, const SubstationHeartbeat&
   link.duplicate_master = heartbeat.duplicate_master;
   link.has_deadline_mismatch = heartbeat.deadlines != find_nondefault_deadlines(timing_);
   link.has_alternate_settings = !heartbeat.alternate_hashes.empty();
-  link.alternate_mask = 0;
-  for (const auto& [hash, alternate_hash] : heartbeat.alternate_hashes) {
-    if (link.zone_digest != heartbeat.zone_digests[1] && std::ranges::binary_search(zone_hashes_, alternate_hash)) {
-      link.alternate_mask ^= to_underlying(hash) ^ to_underlying(alternate_hash);
-    }
-  }
+  link.update_alternate_mask(heartbeat);
   link.has_config_mismatch = std::ranges::count(heartbeat.zone_digests, get_zone_digest(index)) == 0;
 }
 
@@ -171,7 +180,7 @@ void SubstationLinks::on_sole_report(const ZoneConfig& zone, const Window& windo
     link.sole_report_until = std::max(link.sole_report_until, clock_monitor_.to_monotonic(close_time));
     on_unshared_report(member.substation, close_time);
     if (RecordingRequestList& requests = link.recording_requests;
-        requests.size() < requests.capacity() && std::ranges::count(as_span(requests), window) == 0) {
+        std::ranges::count(as_span(requests), window) == 0 && check_capacity(requests, Capacity::recording_requests)) {
       requests.push_back(window);
     }
   }
@@ -210,7 +219,7 @@ std::size_t SubstationLinks::fill_next_heartbeat(MasterHeartbeat& heartbeat, boo
   heartbeat.holdover_error_us = clock_monitor_.get_holdover_error_us();
   heartbeat.zone_digest = get_zone_digest(index);
   if (link.has_config_mismatch) {
-    heartbeat.zone_hashes.assign(link.zone_hashes.begin(), link.zone_hashes.end());
+    heartbeat.zone_hashes = take_next_page<ZoneHashList>(link.zone_hashes, link.next_hash_index);
   }
   const Duration monotonic = clock_monitor_.to_monotonic(now);
   next_send_at_ = expedited_count_ > 0

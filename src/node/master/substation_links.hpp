@@ -19,7 +19,7 @@ class SubstationLinks {
   std::uint64_t get_zone_digest(std::size_t index) const {
     return links_[index].zone_digest ^ links_[index].alternate_mask;
   }
-  std::span<const std::uint32_t> get_zone_hashes(std::size_t index) const { return links_[index].zone_hashes; }
+  const std::vector<std::uint32_t>& get_zone_hashes(std::size_t index) const { return links_[index].zone_hashes; }
   bool has_config_mismatch(std::size_t index) const { return links_[index].has_config_mismatch; }
 
   /// The index also identifies the substation in the ClockMonitor.
@@ -87,6 +87,7 @@ class SubstationLinks {
     bool has_unknown_lockouts() const {
       return cores.has_condition(CoreCondition::lockouts_unknown, 0, reported_terminal_count);
     }
+    void update_alternate_mask(const SubstationHeartbeat& heartbeat);
     void start_frame_run(Tick tick) {
       first_tick = last_tick = measured_from = tick;
       last_unmeasured_tick = previous_measured_tick = {};
@@ -95,7 +96,11 @@ class SubstationLinks {
     NodeId substation{};
     std::uint64_t zone_digest = 0;
     std::uint64_t alternate_mask = 0;
+    /// The list of MasterHeartbeat::zone_hashes.
     std::vector<std::uint32_t> zone_hashes;
+    std::size_t next_hash_index = 0;
+    /// For each of those, AlternateHashes::difference if it is the substation's alternate hash, and otherwise 0.
+    std::vector<std::uint64_t> alternate_differences;
     std::optional<TickInterval> unshared_quiet_interval;
     /// The latest unbroken run of frames.
     Tick first_tick;
@@ -142,8 +147,6 @@ class SubstationLinks {
   const ClockMonitor& clock_monitor_;
   boost::unordered_flat_map<NodeId, std::size_t> indices_;
   std::vector<Link> links_;
-  /// Of all zones, ascending.
-  std::vector<ConfigHash> zone_hashes_;
   std::size_t next_index_ = 0;
   std::size_t expedited_count_ = 0;
   /// Monotonic.

@@ -2,6 +2,8 @@
 
 #include <bit>
 
+#include "common/core/capacity.hpp"
+
 namespace wabp {
 namespace {
 
@@ -53,6 +55,7 @@ void TraceRecorder::request_trace(const ZoneConfig& zone, const Window& window, 
   const Tick start = window.start - kPreTriggerTime;
   for (Tick tick = start; tick < std::min<Timestamp>(until, start + kHistoryLength); tick += kTraceLength) {
     for (const ZoneTerminal& member : zone.terminals) {
+      check_capacity(requests_, Capacity::trace_requests);
       requests_.push_back({window, member.terminal, tick});
     }
   }

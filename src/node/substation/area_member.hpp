@@ -71,6 +71,8 @@ class AreaMember {
   std::size_t area_index_;
   const AreaConfig& area_;
   std::vector<LocalZone> zones_;
+  std::vector<AlternateHashes> alternate_hashes_ = list_alternate_hashes(zones_);
+  std::size_t next_alternate_index_ = 0;
   SubstationAuthority authority_;
   OrderReceiver order_receiver_;
   FailureInitiator failure_initiator_{station_, zones_, order_receiver_};

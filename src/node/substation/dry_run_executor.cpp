@@ -4,15 +4,27 @@
 #include "protocol/authority/timing.hpp"
 
 namespace wabp {
+namespace {
+
+DryRunVerdict find_most_frequent_verdict(std::span<const DryRunResult::Exception> zones) {
+  std::array<std::array<std::size_t, 2>, kEnumeratorCount<Verdict>> counts{};
+  std::size_t highest_count = 0;
+  DryRunVerdict most_frequent;
+  for (const auto& [zone, verdict] : zones) {
+    if (++counts[to_underlying(verdict.verdict)][verdict.has_unmetered_feeder ? 1 : 0] > highest_count) {
+      ++highest_count;
+      most_frequent = verdict;
+    }
+  }
+  return most_frequent;
+}
+
+}  // namespace
 
 DryRunExecutor::DryRunExecutor(StationServices& station, const AreaConfig& area, const std::vector<LocalZone>& zones,
                                CommandExecutor& executor, const OrderReceiver& order_receiver)
-    : station_(station),
-      area_(area),
-      zones_(zones),
-      executor_(executor),
-      order_receiver_(order_receiver),
-      verdicts_(zones.size()) {
+    : station_(station), area_(area), zones_(zones), executor_(executor), order_receiver_(order_receiver) {
+  exceptions_.reserve(zones.size());
   for (const LocalZone& zone : zones) {
     for (const ZoneTerminal& member : zone.config->terminals) {
       if (member.substation != station.config.id) {
@@ -33,27 +45,42 @@ void DryRunExecutor::on_dry_run(const Envelope& envelope, const DryRun& run, Tim
   }
   const std::optional<Verdict> epoch_error = executor_.find_epoch_error(envelope, run.epoch, run.proof, now);
   last_run_at_ = now = station_.endpoint.read_time(now);
-  result_ = {executor_.get_current_epoch(), now, {epoch_error.value_or(Verdict::config_mismatch)}};
+  reset_result(epoch_error.value_or(Verdict::config_mismatch), now);
   if (epoch_error) {
     return;
   }
   const Timestamp deadline = compute_deadline(envelope, run);
-  const bool is_digest_equal = std::ranges::count(compute_zone_digests(zones_), run.zone_digest) > 0;
-  std::ranges::transform(zones_, verdicts_.begin(), [&](const LocalZone& zone) {
-    const bool is_shared = is_digest_equal || zone.is_listed(as_span(run.zone_hashes));
-    return judge_zone(zone, run, is_shared ? zone.hash : ConfigHash{}, deadline, now);
-  });
-  // Otherwise the common verdict is that of the zones which only the master has.
-  if (is_digest_equal && !verdicts_.empty()) {
-    result_->common_verdict = std::ranges::max(
-        verdicts_, {}, [&](const DryRunVerdict& verdict) { return std::ranges::count(verdicts_, verdict); });
+  ZoneListing& listing = zone_listings_[get_master_index(area_, envelope.sender)];
+  listing.add_page(run.zone_digest, run.zone_hashes);
+  for (std::size_t index = 0; index < zones_.size(); ++index) {
+    const LocalZone& zone = zones_[index];
+    exceptions_.push_back(
+        {zone.config->id, judge_zone(zone, run, listing.is_shared(index) ? zone.hash : ConfigHash{}, deadline, now)});
   }
-  list_exceptions();
+  // Otherwise the common verdict is that of the zones which only the master has.
+  if (listing.has_all_zones() && !zones_.empty()) {
+    result_->common_verdict = find_most_frequent_verdict(exceptions_);
+  }
+  std::erase_if(exceptions_, [&](const auto& exception) { return exception.verdict == result_->common_verdict; });
+  std::ranges::sort(exceptions_, {}, &DryRunResult::Exception::zone);
+}
+
+void DryRunExecutor::reset_result(Verdict verdict, Timestamp now) {
+  result_ = {executor_.get_current_epoch(), now, {verdict}};
+  exceptions_.clear();
+}
+
+std::optional<DryRunResult> DryRunExecutor::take_result_page() {
+  std::optional<DryRunResult> result = result_;
+  if (result) {
+    result->exceptions = take_next_page<decltype(result->exceptions)>(exceptions_, next_exception_index_);
+  }
+  return result;
 }
 
 void DryRunExecutor::on_key_mismatch(Timestamp now) {
   if (std::chrono::abs(now - last_run_at_) > kDryRunLifetime) {
-    result_ = {executor_.get_current_epoch(), now, {Verdict::forged_evidence}};
+    reset_result(Verdict::forged_evidence, now);
   }
 }
 
@@ -121,21 +148,6 @@ std::optional<DryRunVerdict> DryRunExecutor::find_evidence_error(const LocalZone
     return DryRunVerdict{Verdict::position_unproven};
   }
   return std::nullopt;
-}
-
-void DryRunExecutor::list_exceptions() {
-  auto& [epoch, time, common_verdict, exceptions] = *result_;
-  for (std::size_t index = 0; index < zones_.size(); ++index) {
-    if (verdicts_[index] == common_verdict) {
-      continue;
-    }
-    if (exceptions.size() < exceptions.capacity()) {
-      exceptions.push_back({zones_[index].config->id, verdicts_[index]});
-    } else if (verdicts_[index].verdict != Verdict::executed && common_verdict.is_healthy()) {
-      // An unlisted zone must not read better than it is.
-      common_verdict = verdicts_[index];
-    }
-  }
 }
 
 }  // namespace wabp

@@ -18,7 +18,8 @@ class DryRunExecutor {
   }
   /// A datagram in a master's name has failed authentication.
   void on_key_mismatch(Timestamp now);
-  const std::optional<DryRunResult>& get_result() const { return result_; }
+  /// Returns the latest result, with the next page of its exceptions.
+  std::optional<DryRunResult> take_result_page();
 
  private:
   struct RemoteTerminal {
@@ -33,8 +34,8 @@ class DryRunExecutor {
                            Timestamp now) const;
   /// Returns a failure if the zone's instruments could give no evidence that satisfies the fault rule.
   std::optional<DryRunVerdict> find_evidence_error(const LocalZone& zone) const;
-  /// Encodes `verdicts_` as `result_`, whose common verdict is set.
-  void list_exceptions();
+  /// Sets the result, and gives every zone `verdict`.
+  void reset_result(Verdict verdict, Timestamp now);
 
   StationServices& station_;
   const AreaConfig& area_;
@@ -44,9 +45,12 @@ class DryRunExecutor {
   boost::container::flat_map<TerminalId, RemoteTerminal> remote_terminals_;
   /// Each master's latest MasterHeartbeat::inbound_delay.
   std::array<std::optional<Duration>, 2> frame_delays_;
-  /// In the order of `zones_`.
-  std::vector<DryRunVerdict> verdicts_;
+  std::array<ZoneListing, 2> zone_listings_{ZoneListing(zones_), ZoneListing(zones_)};
+  /// Without the exceptions.
   std::optional<DryRunResult> result_;
+  /// Ascending by zone.
+  std::vector<DryRunResult::Exception> exceptions_;
+  std::size_t next_exception_index_ = 0;
   Timestamp last_run_at_;
 };
 

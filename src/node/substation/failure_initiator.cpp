@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "common/core/capacity.hpp"
 #include "protection/rule/breaker_selection.hpp"
 #include "protection/rule/fault_rule.hpp"
 #include "protection/rule/faulted_phases.hpp"
@@ -65,6 +66,9 @@ void FailureInitiator::on_tick(Tick tick, Timestamp now) {
 void FailureInitiator::Member::add_initiation(const Initiation& initiation) {
   if (initiations.size() == decltype(initiations)::static_capacity) {
     const auto finished = std::find_if(initiations.begin(), initiations.end(), std::mem_fn(&Initiation::is_finished));
+    if (finished == initiations.end()) {
+      count_overflow(Capacity::failure_initiations);
+    }
     initiations.erase(finished == initiations.end() ? initiations.begin() : finished);
   }
   initiations.push_back(initiation);

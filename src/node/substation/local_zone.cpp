@@ -1,6 +1,7 @@
 #include "node/substation/local_zone.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "protection/rule/config_hash.hpp"
 
@@ -13,10 +14,21 @@ const ZoneSettings* LocalZone::find_settings(ConfigHash config_hash) const {
   return config_hash == alternate_hash ? &*config->alternate_settings : nullptr;
 }
 
-bool LocalZone::is_listed(std::span<const std::uint32_t> zone_hashes) const {
-  return std::ranges::any_of(zone_hashes, [this](std::uint32_t listed_hash) {
-    return listed_hash == static_cast<std::uint32_t>(hash) || listed_hash == static_cast<std::uint32_t>(alternate_hash);
-  });
+ZoneListing::ZoneListing(const std::vector<LocalZone>& zones)
+    : zones_(zones), own_digests_(compute_zone_digests(zones)), is_listed_(zones.size()) {}
+
+void ZoneListing::add_page(std::uint64_t zone_digest, const ZoneHashList& page) {
+  if (std::exchange(zone_digest_, zone_digest) != zone_digest) {
+    std::ranges::fill(is_listed_, std::array<bool, 2>{});
+  }
+  for (std::size_t index = 0; !has_all_zones() && index < zones_.size(); ++index) {
+    for (const bool is_alternate : {false, true}) {
+      const auto key = static_cast<std::uint32_t>(is_alternate ? zones_[index].alternate_hash : zones_[index].hash);
+      if (is_key_in_page_range(page, key)) {
+        is_listed_[index][is_alternate ? 1 : 0] = std::ranges::count(as_span(page), key) > 0;
+      }
+    }
+  }
 }
 
 std::array<std::uint64_t, 2> compute_zone_digests(const std::vector<LocalZone>& zones) {
@@ -28,13 +40,15 @@ std::array<std::uint64_t, 2> compute_zone_digests(const std::vector<LocalZone>& 
   return digests;
 }
 
-AlternateHashList list_alternate_hashes(const std::vector<LocalZone>& zones) {
-  AlternateHashList hashes;
+std::vector<AlternateHashes> list_alternate_hashes(const std::vector<LocalZone>& zones) {
+  std::vector<AlternateHashes> hashes;
   for (const LocalZone& zone : zones) {
-    if (zone.hash != zone.alternate_hash && hashes.size() < AlternateHashList::static_capacity) {
-      hashes.push_back({zone.hash, zone.alternate_hash});
+    if (zone.hash != zone.alternate_hash) {
+      hashes.push_back({static_cast<std::uint32_t>(zone.alternate_hash),
+                        to_underlying(zone.hash) ^ to_underlying(zone.alternate_hash)});
     }
   }
+  std::ranges::sort(hashes, {}, &AlternateHashes::alternate_hash);
   return hashes;
 }
 

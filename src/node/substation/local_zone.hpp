@@ -19,14 +19,34 @@ struct LocalZone {
 
   /// Returns the settings that have `config_hash`, or nullptr.
   const ZoneSettings* find_settings(ConfigHash config_hash) const;
-  /// Returns whether `zone_hashes`, as in MasterHeartbeat, has this zone with either of its settings.
-  bool is_listed(std::span<const std::uint32_t> zone_hashes) const;
+};
+
+/// Which of a substation's zones one master has, with either of their settings.
+class ZoneListing {
+ public:
+  /// `zones` must outlive the listing.
+  explicit ZoneListing(const std::vector<LocalZone>& zones);
+
+  /// The arguments are as in MasterHeartbeat.
+  void add_page(std::uint64_t zone_digest, const ZoneHashList& page);
+  /// Returns whether the master has exactly these zones.
+  bool has_all_zones() const { return std::ranges::count(own_digests_, zone_digest_) > 0; }
+  bool is_shared(std::size_t zone_index) const {
+    return has_all_zones() || is_listed_[zone_index][0] || is_listed_[zone_index][1];
+  }
+
+ private:
+  const std::vector<LocalZone>& zones_;
+  std::array<std::uint64_t, 2> own_digests_;
+  std::uint64_t zone_digest_ = 0;
+  /// For each zone, with its settings and with its alternate settings.
+  std::vector<std::array<bool, 2>> is_listed_;
 };
 
 /// Returns SubstationHeartbeat::zone_digests.
 std::array<std::uint64_t, 2> compute_zone_digests(const std::vector<LocalZone>& zones);
-/// Returns SubstationHeartbeat::alternate_hashes, for as many zones as it holds.
-AlternateHashList list_alternate_hashes(const std::vector<LocalZone>& zones);
+/// Returns the list of SubstationHeartbeat::alternate_hashes.
+std::vector<AlternateHashes> list_alternate_hashes(const std::vector<LocalZone>& zones);
 
 /// Returns the zones of `config` that `area` owns.
 std::vector<LocalZone> make_local_zones(const SubstationConfig& config, AreaId area);

@@ -1,5 +1,6 @@
 #include "node/substation/refusal_reporter.hpp"
 
+#include "common/core/capacity.hpp"
 #include "protection/rule/fault_rule.hpp"
 
 namespace wabp {
@@ -79,7 +80,7 @@ bool RefusalReporter::is_pickup_executed(std::size_t zone_index, Tick start, std
 
 void RefusalReporter::add_suspect(std::size_t zone_index, const Window& window, Tick tick) {
   Tick& covered_until = covered_until_[zone_index];
-  if (suspects_.size() == suspects_.capacity()) {
+  if (!check_capacity(suspects_, Capacity::suspect_windows)) {
     refuse_suspect(suspects_.front(), tick);
     suspects_.erase(suspects_.begin());
   }
@@ -99,9 +100,9 @@ Duration RefusalReporter::get_clock_error() const {
 }
 
 void RefusalReporter::update_shared_zones(std::size_t master_index, const MasterHeartbeat& heartbeat) {
-  const bool is_digest_equal = std::ranges::count(compute_zone_digests(zones_), heartbeat.zone_digest) > 0;
+  zone_listings_[master_index].add_page(heartbeat.zone_digest, heartbeat.zone_hashes);
   for (std::size_t index = 0; index < zones_.size(); ++index) {
-    is_zone_shared_[index][master_index] = is_digest_equal || zones_[index].is_listed(as_span(heartbeat.zone_hashes));
+    is_zone_shared_[index][master_index] = zone_listings_[master_index].is_shared(index);
   }
 }
 

@@ -61,6 +61,7 @@ class RefusalReporter {
   CoverageReporter& coverage_;
   /// For each of `zones_`, when its latest suspect window closes.
   std::vector<Tick> covered_until_;
+  std::array<ZoneListing, 2> zone_listings_{ZoneListing(zones_), ZoneListing(zones_)};
   /// For each of `zones_`, whether each master has the same zone, as far as its heartbeats have shown.
   std::vector<std::array<bool, 2>> is_zone_shared_;
   Tick last_tick_;

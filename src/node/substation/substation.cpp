@@ -120,6 +120,7 @@ bool Substation::relay_datagram(NodeId sender, const AreaConfig& area, ByteSpan 
 
 void Substation::on_datagram(ByteSpan datagram, Timestamp received_at, const ClockReading& clock,
                              NetworkIndex network) {
+  const OverflowMonitor::Scope scope(overflows_);
   update_clock(clock);
   const std::optional<Envelope> envelope = station_.endpoint.accept_datagram(datagram, received_at);
   if (envelope || station_.endpoint.get_last_drop_cause() == DropCause::second_copy) {
@@ -148,6 +149,8 @@ void Substation::on_datagram(ByteSpan datagram, Timestamp received_at, const Clo
 }
 
 void Substation::on_timer(const ClockReading& clock, Timestamp drained_until) {
+  const OverflowMonitor::Scope scope(overflows_);
+  overflows_.on_timer(clock.monotonic);
   update_clock(clock);
   station_.breaker_driver.set_clock_state(station_.clock_monitor.is_good());
   if (now_ >= last_read_tick_ + 1ms) {
@@ -340,6 +343,8 @@ void Substation::fill_station_status(SubstationStatus& status) const {
   status.alarms.raise_if(Alarm::trip_output_failed, station_.breaker_driver.has_failed_output());
   status.alarms.raise_if(Alarm::far_end_unreachable, station_.far_end_monitor.has_unreachable_far_end());
   status.alarms.raise_if(Alarm::invariant_violated, has_violated_invariant());
+  status.overflows = overflows_.get_counts();
+  status.alarms.raise_if(Alarm::capacity_exceeded, overflows_.has_recent_overflow());
   status.duplicate_node = station_.endpoint.find_duplicate_peer(now_);
   status.alarms.raise_if(Alarm::duplicate_node, status.duplicate_node.has_value());
   status.alarms.raise_if(Alarm::datagrams_rejected,

@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "common/core/capacity.hpp"
 #include "node/substation/area_member.hpp"
 #include "node/substation/urgency_detector.hpp"
 
@@ -53,6 +54,7 @@ class Substation final : public Node {
   std::span<const TerminalRecord> monitor_measurement(const Measurement& measurement, bool is_clock_good);
   void process_measurement(const Measurement& measurement);
 
+  OverflowMonitor overflows_;
   StationServices station_;
   Transport& transport_;
   MeasurementSource& measurement_source_;

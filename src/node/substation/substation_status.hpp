@@ -1,6 +1,7 @@
 #pragma once
 
 #include "common/core/alarm.hpp"
+#include "common/core/capacity.hpp"
 #include "common/wire/traffic_counters.hpp"
 #include "protocol/replication/log_service.hpp"
 
@@ -19,6 +20,7 @@ struct SubstationStatus {
   std::optional<NodeId> duplicate_node;
   LogStatus log;
   TrafficCounters traffic;
+  OverflowCounts overflows{};
   VerdictCounts verdict_counts{};
 };
 

@@ -192,6 +192,7 @@ std::string_view classify_area(const OrderedJson& summary, bool ignores_inhibiti
   const bool has_only_warnings = std::ranges::all_of(summary["alarms"], [&](const OrderedJson& row) {
     const auto alarm = parse_enum<Alarm>(row.at("alarm").get<std::string>());
     return alarm == Alarm::clock_unsynchronized || alarm == Alarm::clock_offset || alarm == Alarm::disk_low ||
+           alarm == Alarm::capacity_exceeded ||
            (ignores_inhibitions && (alarm == Alarm::operator_block || alarm == Alarm::shadow_mode));
   });
   // The alarms of a master that did not answer are unknown.

@@ -90,6 +90,8 @@ void add_node_metrics(MetricSet& metrics, const Status& status, Epoch epoch) {
   metrics.add_family("datagrams_accepted_total", "Datagrams accepted.").add_value(traffic.accepted_datagrams);
   metrics.add_family("datagrams_dropped_total", "Datagrams and messages dropped.")
       .add_counts<DropCause>("cause", traffic.drops);
+  metrics.add_family("capacity_overflows_total", "Items that did not fit a fixed capacity.")
+      .add_counts<Capacity>("capacity", status.overflows);
   const auto add_socket_values = [&](const char* name, const char* help, auto member) {
     metrics.add_family(name, help);
     for (std::size_t network = 0; network < traffic.sockets.size(); ++network) {

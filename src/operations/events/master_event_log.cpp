@@ -44,7 +44,7 @@ std::string format_named_order(const AreaCatalog& catalog, const OperatorOrder& 
 }  // namespace
 
 AlarmSet get_substation_alarms(const SubstationLinkStatus& link, AlarmSet last_known_alarms) {
-  constexpr std::uint32_t kInhibitionBits =
+  constexpr std::uint64_t kInhibitionBits =
       1U << to_underlying(Alarm::operator_block) | 1U << to_underlying(Alarm::shadow_mode);
   AlarmSet alarms = link.is_reachable ? AlarmSet{link.alarms.bits & ~kInhibitionBits} : last_known_alarms;
   alarms.raise_if(Alarm::substation_unreachable, !link.is_reachable);

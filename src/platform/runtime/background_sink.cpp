@@ -6,6 +6,8 @@
 #include <thread>
 #include <utility>
 
+#include "common/core/capacity.hpp"
+
 namespace wabp {
 namespace {
 
@@ -36,6 +38,7 @@ void BackgroundSink::queue_text(std::string_view text) {
     queued_text_ += text;
   } else {
     ++dropped_line_count_;
+    count_overflow(Capacity::text_log);
   }
   has_unwritten_text_ = true;
   state_changed_.notify_all();

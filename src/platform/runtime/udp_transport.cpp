@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 #include <algorithm>
 
+#include "common/core/capacity.hpp"
 #include "platform/runtime/clock.hpp"
 
 namespace wabp {
@@ -52,11 +53,16 @@ void UdpTransport::open_sockets() {
   }
 }
 
-void UdpTransport::fill_counters(TrafficCounters& counters) const {
+void UdpTransport::fill_counters(TrafficCounters& counters) {
   counters.send_failures = counters_;
   counters.sockets.clear();
+  std::uint64_t drop_count = 0;
   for (const UdpSocket& socket : sockets_) {
     counters.sockets.push_back({socket.count_receive_drops(), socket.get_receive_buffer_size()});
+    drop_count += counters.sockets.back().kernel_drops;
+  }
+  if (std::exchange(reported_drop_count_, drop_count) < drop_count) {
+    count_overflow(Capacity::socket_buffer);
   }
 }
 

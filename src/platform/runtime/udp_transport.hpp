@@ -34,7 +34,7 @@ class UdpTransport final : public Transport, public Pollable {
 
   const SendFailureCounters& get_failure_counters() const { return counters_; }
   /// Sets the counters that the transport owns.
-  void fill_counters(TrafficCounters& counters) const;
+  void fill_counters(TrafficCounters& counters);
 
   int get_descriptor() const override { return -1; }
   void process_events(Timestamp now) override;
@@ -62,6 +62,7 @@ class UdpTransport final : public Transport, public Pollable {
   /// Oldest first.
   std::vector<Retry> retries_;
   SendFailureCounters counters_;
+  std::uint64_t reported_drop_count_ = 0;
 };
 
 }  // namespace wabp

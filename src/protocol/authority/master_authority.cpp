@@ -2,6 +2,7 @@
 
 #include <boost/range/join.hpp>
 
+#include "common/core/capacity.hpp"
 #include "common/core/invariant.hpp"
 #include "protocol/authority/serial.hpp"
 
@@ -144,7 +145,7 @@ void MasterAuthority::on_decision_staged(NodeId target, Timestamp deadline, Time
                                   [&](const StagedTarget& other) { return other.node == target; });
   if (entry != staged_targets_.end()) {
     entry->deadline = std::max(entry->deadline, deadline);
-  } else if (now < deadline && staged_targets_.size() < kMaxStagedTargets) {
+  } else if (now < deadline && check_capacity(staged_targets_, Capacity::staged_targets)) {
     staged_targets_.push_back({target, deadline});
     next_bid_at_ = now;
   }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/core/capacity.hpp"
 #include "protocol/orders/order_table.hpp"
 
 namespace wabp {
@@ -17,6 +18,7 @@ bool has_same_key(const UnverifiedOrders::Entry& entry, const SignedOrder& signe
 UnverifiedOrders::Entry* UnverifiedOrders::add_holder(const SignedOrder& signed_order, std::size_t holder_index,
                                                       bool precedes_recovery) {
   if (holder_index >= kMaxHolderCount) {
+    count_overflow(Capacity::unverified_orders);
     return nullptr;
   }
   const auto previous = std::ranges::find_if(
@@ -31,7 +33,7 @@ UnverifiedOrders::Entry* UnverifiedOrders::add_holder(const SignedOrder& signed_
   }
   auto entry = std::ranges::find(entries_, signed_order, &Entry::signed_order);
   if (entry == entries_.end()) {
-    if (entries_.size() == entries_.capacity()) {
+    if (!check_capacity(entries_, Capacity::unverified_orders)) {
       return nullptr;
     }
     entry = entries_.insert(entry, {signed_order, precedes_recovery});

@@ -40,9 +40,49 @@ class HubArea : public AreaHarness {
 
 TEST(LargeStation, ZonesReadProtectedSoonAfterAStart) {
   EXPECT_THAT(HubArea(14).list_health_causes(), testing::IsEmpty());
-  EXPECT_THAT(HubArea(63).list_health_causes(),
-              has_known_bug("a large substation's zones read unprotected for seconds after a start", testing::IsEmpty(),
-                            testing::ElementsAre("missing_frames")));
+  EXPECT_THAT(HubArea(63).list_health_causes(), testing::IsEmpty());
+  EXPECT_THAT(HubArea(63, 3).list_health_causes(), testing::IsEmpty());
+}
+
+TEST(LargeStation, ZonesReadProtectedThroughoutAReplacement) {
+  HubArea hub(63);
+  hub.replace_node(hub.get_hub().id);
+  for (int count = 0; count < 10; ++count) {
+    EXPECT_THAT(hub.list_health_causes(), testing::IsEmpty());
+    hub.run_for(50ms);
+  }
+}
+
+TEST(LargeStation, OnlyTheZoneWithOtherSettingsReadsAMismatch) {
+  HubArea hub(63, 2);
+  std::vector<ZoneConfig>& zones = hub.get_hub().substation_config.zones;
+  ZoneConfig& line = *std::ranges::find(zones, "L5", &ZoneConfig::name);
+  line.settings.pickup_milli_pu += 10;
+  hub.replace_node(hub.get_hub().id);
+  hub.run_for(1500ms);
+  const std::vector<UnprotectedZone> unprotected_zones =
+      find_unprotected_zones(hub.get_host(hub.get_holder()).master_config, hub.get_status(hub.get_holder()));
+  ASSERT_EQ(unprotected_zones.size(), 1);
+  EXPECT_EQ(unprotected_zones.front().zone->id, line.id);
+  EXPECT_EQ(unprotected_zones.front().health, "config_mismatch");
+}
+
+TEST(LargeStation, MastersMayUseTheAlternateSettingsOfEverySecondZone) {
+  HubArea hub(63);
+  for (const auto& host : hub.hosts) {
+    for (ZoneConfig& zone : host->substation_config.zones) {
+      zone.alternate_settings = zone.settings;
+      zone.alternate_settings->pickup_milli_pu += 10;
+    }
+    for (ZoneConfig& zone : host->master_config.zones) {
+      zone.settings.pickup_milli_pu += to_underlying(zone.id) % 2 == 0 ? 10 : 0;
+    }
+    hub.kill_node(host->id);
+    hub.start_node(host->id);
+  }
+  hub.run_for(1500ms);
+  EXPECT_THAT(hub.list_health_causes(), testing::IsEmpty());
+  EXPECT_FALSE(hub.get_status(hub.get_holder()).alarms.contains(Alarm::config_mismatch));
 }
 
 TEST(LargeStation, BlockOfOneBreakerLeavesTheOtherZonesHealthy) {
@@ -59,8 +99,8 @@ TEST(LargeStation, BlockOfOneBreakerLeavesTheOtherZonesHealthy) {
     return hub.list_health_causes();
   };
   EXPECT_THAT(block_breaker(12), testing::IsEmpty());
-  EXPECT_THAT(block_breaker(36), has_known_bug("one block in a large substation makes its other zones read unhealthy",
-                                               testing::IsEmpty(), testing::ElementsAre("orders_unknown")));
+  EXPECT_THAT(block_breaker(36), testing::IsEmpty());
+  EXPECT_THAT(block_breaker(63), testing::IsEmpty());
 }
 
 // The new process evaluates each reading of the snapshot while neither process sends. One takes about 1.3 us.
