@@ -13,7 +13,7 @@ This list comes from a search of the daemons' sources for bounded vectors, rings
 |---|---|---|
 | A list that grows with the station | A larger list: a station has any number of buses, so no size follows from a limit. Bitmaps by index: they need both nodes to have the same zones, and the long lists are those of a mismatch. Pages | [Pages](../src/common/wire/list_page.hpp). A full page covers the keys from its first to its last, so they need no further field, and a short list behaves as before |
 | Who holds the counter | Each class, polled by the status: a dozen getters through up to four layers. One for the process: a simulation has many nodes in one. A thread-local scope around each event of a node | The scope. `count_overflow()` is one line at any depth, and other threads count for the process |
-| The alarm | One for each capacity, or one with a metric that names it | `capacity_exceeded`, for 60 s, and `wabp_capacity_overflows_total`. It is a warning, because a zone that an overflow affects has its own status or row |
+| The alarm | One for each capacity, or one with a metric that names it | `capacity_exceeded`, for about a minute, and `wabp_capacity_overflows_total`. It is a warning, because a zone that an overflow affects has its own status or row |
 
 ## Counted, with the alarm
 

@@ -6,7 +6,7 @@
 
 | Symptom | Cause | Test (expected failure) |
 |---|---|---|
-| A weak fault of 11 ms on a line with an open end has no row | That end sends 60 ticks a second, and both ticks in the fault were under the reporting threshold | `protection.DecisionEngineTest.WeakFaultOfUnderACycleOnAnOpenEndedLineHasARow`: 4 of 17 phases. Seed 850673 of `backup_duty` showed it at one timing only, and is now an ordinary test |
+| A weak fault of 11 ms on a line with an open end has no row, if its ends cannot reach each other | That end sends 60 ticks a second, and both ticks in the fault were under the reporting threshold | `protection.DecisionEngineTest.WeakFaultOfUnderACycleOnAnOpenEndedLineHasARow`: 4 of 17 phases. Otherwise that end now [streams at once](passive-end-streamed-late.md) |
 | A bus fault in the first second of a standing mismatch shares its refusal | The substation takes both for one fault until the mismatch has lasted 1 s | `replay.WrongScaleTest.FaultInTheFirstSecondOfTheMismatchHasItsOwnRefusal` |
 | Without a position input, a stuck breaker whose current returns after 80 ms gets no stage | Its readings equal those of a reclose. The zone gets a new row and a new timer | `protection.BreakerMonitorTest.CurrentThatReturnsAtAnUnchangedVoltageWithoutAPositionIsSuspected` |
 | A stuck pole that the trip did not name, or that nothing confirms, is refused | An external fault in a single-pole dead time, or one failed core, gives the same readings | `protection.BreakerMonitorTest.StuckPoleFailsAlthoughTheTripDidNotNameItsPhase`, `replay.CoresAndMetering/BreakerFailureTest.StuckBreakerFails/0` |

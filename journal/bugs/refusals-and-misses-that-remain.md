@@ -11,7 +11,7 @@ is refused without any other event, and one at 50% trips. That is the known limi
 | Symptom | Cause | Test (expected failure) |
 |---|---|---|
 | That limit | One core cannot tell such a fault from its own failure | `simulation.KnownMisses.OneCoreRefusesAFaultNextToAnEndWithoutInfeed` |
-| A line fault is refused as `alignment_unverified` beside a failed VT, or with an open end | Nothing proves that the ends' clocks agree | `simulation.KnownMisses.FaultIsRefusedBesideAFailedVt`, `FaultIsRefusedOnARadialLineWithAnOpenEnd` |
+| A line fault is refused as `alignment_unverified` beside a failed VT | Nothing proves that the ends' clocks agree | `simulation.KnownMisses.FaultIsRefusedBesideAFailedVt` |
 | Stations with listed switches miss about 1.5% of their faults. In `stations` 49500, a double busbar's fault of 27 ohm is refused a second after two breakers opened elsewhere | Not traced. It trips with either breaker alone open, and the case needs no saturation, loss or wrong position | `simulation.RemainingLimits.ResistiveFaultOfADoubleBusbarTripsAfterTwoBreakersOpenedElsewhere` |
 | A phase shifter's fault with two infeeds is refused | Its angle has not been measured | `replay.SecondCores/UnmeasuredTapTwoCoreTest.FaultWithTwoInfeedsTripsAtAnUnverifiedAngle/true` |
 

@@ -9,7 +9,7 @@ undeclared shunts, without packet loss, without the reclose, and with the fault 
 | Seed | Trigger | On time if | Expected failure in `KnownMisses` |
 |---|---|---|---|
 | 77100 | A VT fuse at a terminal of an adjacent line has been blown since the start | The VT recovers after 10 ms | `FaultIsRefusedBesideAFailedVt` |
-| 77193 | An end of the radial line opens 100 ms before the fault, which local relays clear after 30 ms | No end opens, or the fault lasts: it then trips 45 ms after inception | `FaultIsRefusedOnARadialLineWithAnOpenEnd` |
+| 77193 | An end of the radial line opens 100 ms before the fault, which local relays clear after 30 ms | No end opens, or the fault lasts: it then trips 45 ms after inception | [Fixed](passive-end-streamed-late.md) |
 
 The second is sensitive to its scenario: a copy without jitter, loss, reclose, `permanent` and the area keys was on time.
 

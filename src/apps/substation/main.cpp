@@ -24,6 +24,8 @@ namespace {
 constexpr UdpSocketOptions kSocketOptions{.batch_size = 16, .buffer_size = 1 << 20};
 /// Below the 90 s after which systemd abandons a reload.
 constexpr std::chrono::seconds kReplacementTimeout{80};
+/// The warm-up stays this far behind, so that it does not pass the tick at which the running process stops.
+constexpr std::size_t kWarmUpLagTickCount = 10;
 
 /// Records the available measurements in `source`, and returns whether one was valid. Throws if the command was
 /// stopped.
@@ -79,28 +81,62 @@ SubstationDaemonConfig resolve_admin_address(SubstationDaemonConfig config) {
   return config;
 }
 
-/// Stops the node's running process. Afterwards `source` starts with the first tick that it did not process.
+std::optional<SubstationSnapshot> apply_snapshot(ByteSpan bytes, const SubstationConfig& config,
+                                                 const Equipment& equipment) {
+  std::optional<SubstationSnapshot> snapshot = decode_snapshot(bytes);
+  if (snapshot) {
+    adapt_snapshot(*snapshot, get_layout(config));
+    if (equipment.goose_subscriber) {
+      equipment.goose_subscriber->restore_snapshot(snapshot->goose_inputs);
+    }
+  }
+  return snapshot;
+}
+
+/// Gives `state` the references that the running process has, from this process's own measurements.
+void warm_up_state(const SubstationSnapshot& preview, const Equipment& equipment, RecordingSource& source,
+                   MeasurementState& state) {
+  for (const Duration deadline = read_monotonic_time() + 1ms * RecordingSource::kTickCount;
+       read_monotonic_time() < deadline; wait_for_events({}, 500us)) {
+    record_measurements(equipment, source);
+  }
+  const std::vector<PackedMeasurement> measurements = source.take_measurements(kWarmUpLagTickCount);
+  for (const PackedMeasurement& packed : state.begin_warm_up(preview, measurements)) {
+    state.warm_up(packed);
+    record_measurements(equipment, source);
+  }
+}
+
+/// Stops the node's running process. Afterwards `source` starts with the first tick that it did not process, and
+/// `state` has taken the earlier ones.
 std::optional<SubstationSnapshot> take_over_node(const SubstationDaemonConfig& config, const Equipment& equipment,
-                                                 RecordingSource& source, ReplacementClient& client) {
+                                                 RecordingSource& source, ReplacementClient& client,
+                                                 MeasurementState& state) {
   if (config.admin) {
     validate_admin_config(*config.admin);
   }
+  const auto follow_measurements = [&](std::size_t lag_tick_count) {
+    for (const PackedMeasurement& packed : source.take_measurements(lag_tick_count)) {
+      state.warm_up(packed);
+    }
+  };
+  const auto on_idle = [&] {
+    record_measurements(equipment, source);
+    follow_measurements(kWarmUpLagTickCount);
+  };
+  if (const auto preview =
+          apply_snapshot(client.receive_preview(kReplacementTimeout, on_idle), config.substation, equipment)) {
+    warm_up_state(*preview, equipment, source, state);
+    on_idle();
+  }
   // Other processes must not prolong the pause between the two event loops. run_node() reports a failure.
   set_realtime_priority(config.runtime.realtime_priority);
-  std::optional<SubstationSnapshot> snapshot = decode_snapshot(client.receive_snapshot(
-      kReplacementTimeout, [&] { record_measurements(equipment, source); }, [&] { source.release_buffers(); }));
-  GoosePositionSource* subscriber = equipment.goose_subscriber.get();
-  if (snapshot && subscriber != nullptr) {
-    subscriber->restore_snapshot(snapshot->goose_inputs);
+  std::optional<SubstationSnapshot> snapshot =
+      apply_snapshot(client.receive_snapshot(kReplacementTimeout, on_idle), config.substation, equipment);
+  if (snapshot) {
+    source.rewind_to(snapshot->last_tick);
   }
-  if (snapshot && !snapshot->measurements.empty()) {
-    adapt_snapshot(*snapshot, get_layout(config.substation), source.get_latest());
-    source.rewind_to(snapshot->measurements.back().tick, [&](Measurement& measurement) {
-      if (subscriber != nullptr) {
-        subscriber->add_restored_inputs(measurement, read_system_time());
-      }
-    });
-  }
+  follow_measurements(0);
   return snapshot;
 }
 
@@ -118,25 +154,36 @@ void serve_substation(const DaemonOptions& options) {
   const std::shared_ptr<GooseTripDriver>& publisher = equipment.goose_publisher;
   RecordingSource source(*equipment.measurement_source, config.substation);
   SubstationEventLog event_log(config);
+  const SubstationConfig measured_config = apply_phase_rotation(config);
+  auto state = std::make_unique<MeasurementState>(measured_config);
+  state->recorder.set_acb_rotation(has_acb_rotation(config.equipment));
   std::optional<SubstationSnapshot> snapshot;
   std::optional<ReplacementClient> client;
   if (options.is_replacement) {
     wait_for_equipment(equipment, source, options.config_file);
-    snapshot = take_over_node(config, equipment, source, client.emplace(config.runtime.listen_address));
+    snapshot = take_over_node(config, equipment, source, client.emplace(config.runtime.listen_address), *state);
   }
+  source.stop_recording();
   // A replacement that is still waiting must not compete with the running process for the directory's lock.
   const std::unique_ptr<LogService> log =
       open_log_service(config.substation, config.runtime.data_directory, /*waits_for_lock=*/options.is_replacement,
                        std::move(catalog), {&event_log.get_feed(), config.runtime.min_free_disk_mib});
   UdpTransport transport(std::move(addresses), kSocketOptions);
-  const SubstationConfig measured_config = apply_phase_rotation(config);
   Substation substation(measured_config, keys, transport, *log, source, *equipment.breaker_driver,
-                        SystemClock().read_clock());
-  substation.get_recorder().set_acb_rotation(has_acb_rotation(config.equipment));
+                        SystemClock().read_clock(), std::move(state));
 
+  const auto encode_with_equipment = [&](SubstationSnapshot own_snapshot) {
+    own_snapshot.goose_st_num = publisher ? publisher->get_st_num() : 0;
+    if (equipment.goose_subscriber) {
+      own_snapshot.goose_inputs = equipment.goose_subscriber->make_snapshot();
+    }
+    return encode_snapshot(own_snapshot);
+  };
+  const auto preview_listener = std::make_shared<PreviewListener>(
+      config.runtime.listen_address, [&] { return encode_with_equipment(substation.make_preview()); });
   const auto listener = std::make_shared<ReplacementListener>(config.runtime.listen_address);
   auto pollables = equipment.pollables;
-  pollables.push_back(listener);
+  pollables.insert(pollables.end(), {preview_listener, listener});
   if (publisher) {
     publisher->resume_after(snapshot ? snapshot->goose_st_num : 0);
     pollables.push_back(publisher);
@@ -144,7 +191,6 @@ void serve_substation(const DaemonOptions& options) {
   if (snapshot) {
     substation.restore_snapshot(*std::exchange(snapshot, std::nullopt));
   }
-  source.reserve_buffers();
   if (config.admin) {
     pollables.push_back(start_admin_service(
         network_config,
@@ -168,15 +214,12 @@ void serve_substation(const DaemonOptions& options) {
       .is_finished =
           [&] { return is_replaced = listener->poll_replacement() && substation.is_replaceable() && is_log_synced(); }};
   const auto transfer_node = [&] {
-    snapshot = substation.make_snapshot(source.take_measurements());
-    snapshot->goose_st_num = publisher ? publisher->get_st_num() : 0;
-    if (equipment.goose_subscriber) {
-      snapshot->goose_inputs = equipment.goose_subscriber->make_snapshot();
-    }
+    const SnapshotBytes bytes = encode_with_equipment(substation.make_snapshot());
     transport.close_sockets();
-    return listener->transfer_node(encode_snapshot(std::move(*snapshot)), [&] {
+    preview_listener->stop_listening();
+    return listener->transfer_node(bytes, [&] {
       transport.open_sockets();
-      source.reserve_buffers();
+      preview_listener->start_listening(1s);
     });
   };
   do {

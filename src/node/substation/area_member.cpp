@@ -173,7 +173,7 @@ void AreaMember::restore_snapshot(const SubstationSnapshot& snapshot) {
       authority_.restore_epoch(state.epoch);
       executor_.resume_execution();
       order_receiver_.set_recovered(state.has_all_orders);
-      if (state.covered_until && !snapshot.measurements.empty() && snapshot.layout == get_layout(station_.config)) {
+      if (state.covered_until && station_.measurements->get_warm_up_tick()) {
         coverage_reporter_.resume_interval(*state.covered_until);
       }
     }

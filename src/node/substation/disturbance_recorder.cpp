@@ -38,10 +38,9 @@ Tick round_to_sample(Tick tick) { return tick - tick.time_since_epoch() % kRecor
 
 }  // namespace
 
-DisturbanceRecorder::DisturbanceRecorder(const SubstationConfig& config, const StationMonitor& monitor, LogService& log)
+DisturbanceRecorder::DisturbanceRecorder(const SubstationConfig& config, const StationMonitor& monitor)
     : config_(config),
       monitor_(monitor),
-      log_(log),
       samples_(kSlotCount * config.terminals.size()),
       held_entries_(kHeldBytesPerTerminal * (config.terminals.size() + 2), kMaxHeldEntrySize) {
   for (const TerminalConfig& terminal : config.terminals) {
@@ -129,7 +128,7 @@ void DisturbanceRecorder::log_position(std::size_t terminal_index) {
   Terminal& terminal = terminals_[terminal_index];
   terminal.is_logged_closed = terminal.is_closed == true;
   if (const TerminalConfig& config = config_.terminals[terminal_index]; !config.opposite_of) {
-    log_.append_entry(SwitchingEntry{config.id, terminal.changed_at, terminal.is_logged_closed});
+    append_entry(SwitchingEntry{config.id, terminal.changed_at, terminal.is_logged_closed});
   }
   if (terminal.is_change_undated) {
     log_unknown_position(terminal_index, terminal.changed_at);
@@ -139,7 +138,7 @@ void DisturbanceRecorder::log_position(std::size_t terminal_index) {
 void DisturbanceRecorder::log_unknown_position(std::size_t terminal_index, Tick tick) {
   terminals_[terminal_index].logged_unknown_tick = tick;
   if (const TerminalConfig& config = config_.terminals[terminal_index]; !config.opposite_of) {
-    log_.append_entry(BreakerEventEntry{config.id, tick, BreakerEvent::position_unknown});
+    append_entry(BreakerEventEntry{config.id, tick, BreakerEvent::position_unknown});
   }
 }
 
@@ -183,7 +182,7 @@ void DisturbanceRecorder::update_position(std::size_t terminal_index, bool is_cl
   } else if (terminal.switching_count > kMaxSwitchingCount + 1) {
     return;
   } else if (const TerminalConfig& config = config_.terminals[terminal_index]; !config.opposite_of) {
-    log_.append_entry(BreakerEventEntry{config.id, last_tick_, BreakerEvent::position_chatter});
+    append_entry(BreakerEventEntry{config.id, last_tick_, BreakerEvent::position_chatter});
   }
   // No command or request arrives while no master is reachable. A pickup ends long before a lasting fault does.
   if (!is_closed && last_tick_ - terminal.last_pickup <= kMaxSampleAge) {
@@ -216,7 +215,7 @@ void DisturbanceRecorder::request_recording(const Window& window) {
 void DisturbanceRecorder::on_command(const CommandEntry& command) {
   if (command.verdict != Verdict::executed) {
     for (const TerminalId breaker : signaled_breakers_) {
-      log_.append_entry(BreakerEventEntry{breaker, command.time, BreakerEvent::trip_signal});
+      append_entry(BreakerEventEntry{breaker, command.time, BreakerEvent::trip_signal});
     }
   }
   signaled_breakers_.clear();
@@ -256,6 +255,12 @@ void DisturbanceRecorder::capture_samples(std::size_t terminal_index) {
   }
 }
 
+void DisturbanceRecorder::append_entry(const LogEntry& entry) {
+  if (log_ != nullptr) {
+    log_->append_entry(entry);
+  }
+}
+
 void DisturbanceRecorder::hold_entry(const LogEntry& entry) {
   while (!held_entries_.push_encoded(entry) && !held_entries_.is_empty()) {
     release_entries(1);
@@ -268,7 +273,7 @@ void DisturbanceRecorder::release_entries(std::size_t max_size) {
     const ByteSpan bytes = *held_entries_.pop_item();
     size += bytes.size();
     decode_entry(bytes, entry);
-    log_.append_entry(entry);
+    append_entry(entry);
   }
 }
 

@@ -14,9 +14,11 @@ class DisturbanceRecorder {
   /// A chattering input gets no more entries in one kChatterInterval. Each disturbance starts a new interval.
   static constexpr int kMaxSwitchingCount = 10;
 
-  /// All must outlive the recorder.
-  DisturbanceRecorder(const SubstationConfig& config, const StationMonitor& monitor, LogService& log);
+  /// Both must outlive the recorder.
+  DisturbanceRecorder(const SubstationConfig& config, const StationMonitor& monitor);
 
+  /// `log` must outlive the recorder. Earlier entries are dropped, because the replaced process logs them.
+  void set_log(LogService& log) { log_ = &log; }
   /// Undoes the source's exchange of phases B and C, so that the recordings name them as the plant does.
   void set_acb_rotation(bool is_acb) { is_acb_ = is_acb; }
   /// `readings` must be the monitor's latest, and `records` are those of its tick.
@@ -81,12 +83,13 @@ class DisturbanceRecorder {
   void request_range(Terminal& terminal, Tick from, Tick until) const;
   /// Turns the start of the terminal's requested time into one entry.
   void capture_samples(std::size_t terminal_index);
+  void append_entry(const LogEntry& entry);
   void hold_entry(const LogEntry& entry);
   void release_entries(std::size_t max_size);
 
   const SubstationConfig& config_;
   const StationMonitor& monitor_;
-  LogService& log_;
+  LogService* log_ = nullptr;
   std::vector<Terminal> terminals_;
   std::array<Tick, kSlotCount> slot_ticks_{};
   /// The samples of one slot are adjacent.

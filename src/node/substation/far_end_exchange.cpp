@@ -18,8 +18,11 @@ constexpr int kLaterBlockTickCount = kLatestTickCount + 1;
 /// Between blocks while no differential is known. A fault near a large substation makes all of its neighbors send to
 /// it.
 constexpr Duration kUnsolicitedInterval = 3ms;
-/// Between the relayed blocks once a fault's urgent ticks are over. Together they still hold every tick.
+/// Between the blocks that keep their priority on a congested link, and between the relayed ones once a fault's urgent
+/// ticks are over. Together they still hold every tick.
 constexpr std::chrono::milliseconds kRelayInterval{kLaterBlockTickCount - 1};
+/// A stored record that is further ahead of a received one precedes a backward step of the far end's clock.
+constexpr Duration kMaxRecordReordering = 3ms * kMaxBlockTickCount;
 constexpr int kOperatePercent = 100;
 
 std::size_t get_slot(Tick tick) {
@@ -89,14 +92,26 @@ void FarEndExchange::send_due_records(Tick tick, const UrgencyDetector& urgencie
       continue;
     }
     end.last_sent_tick = tick;
-    const int tick_count = pause > kUnsolicitedInterval ? kFirstBlockTickCount : kLaterBlockTickCount;
+    // The far end may have lost every optional block.
+    const bool is_first = pause > kUnsolicitedInterval ||
+                          (end.is_requested(tick) && std::chrono::abs(tick - end.last_required_tick) > kRelayInterval);
+    const int tick_count = is_first ? kFirstBlockTickCount : kLaterBlockTickCount;
     const Message message = FarEndRecord{tick, encode_latest_records(history, end.terminal_index, tick, tick_count)};
     // The direct path may be losing datagrams, or may have fallen with the faulted line.
     const bool is_relayed = end.is_requested(tick) && !end.relays.empty() &&
                             (is_urgent || std::chrono::abs(tick - end.last_relayed_tick) >= kRelayInterval);
     end.last_relayed_tick = is_relayed ? tick : end.last_relayed_tick;
+    const bool is_required =
+        end.is_requested(tick) && std::chrono::abs(tick - end.last_required_tick) >= kRelayInterval;
+    end.last_required_tick = is_required ? tick : end.last_required_tick;
     for (const NodeId destination : end.destinations) {
-      sender.send_message(destination, message, now);
+      if (is_required) {
+        sender.send_message(destination, message, now);
+      } else {
+        // Unsolicited records from all neighbors can fill the link of a large substation.
+        sender.send_optional_message(destination, message,
+                                     end.is_requested(tick) ? TrafficClass::critical : TrafficClass::routine, now);
+      }
       if (is_relayed) {
         sender.relay_last_datagram(end.relays[end.relayed_count++ % end.relays.size()], now);
       }
@@ -158,7 +173,7 @@ bool FarEndExchange::store_records(FarEnd& end, const FarEndRecord& message) {
   StaticVector<TerminalRecord*, kMaxBlockTickCount> records;
   for (Tick tick = block.get_first_tick(message.tick); tick <= message.tick; tick += 1ms) {
     // A copy from a slow relay must not displace newer records.
-    if (end.ticks[get_slot(tick)] == tick + 1ms * int{kMaxBlockTickCount}) {
+    if (const Duration lead = end.ticks[get_slot(tick)] - tick; lead > 0ms && lead <= kMaxRecordReordering) {
       return true;
     }
     records.push_back(&end.records[get_slot(tick)]);

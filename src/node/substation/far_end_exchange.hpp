@@ -54,6 +54,7 @@ class FarEndExchange {
     Duration max_fault_duration{};
     Timestamp command_deadline{};
     Tick last_sent_tick{};
+    Tick last_required_tick{};
     Tick last_relayed_tick{};
     std::size_t relayed_count = 0;
     /// The latest tick with the records of all ends, and the latest with a differential or a command.

@@ -17,9 +17,13 @@ constexpr int kMaxRepeatBurstSize = 8000;
 constexpr std::int64_t kPacingTickCount = 2;
 /// The same while both masters are overloaded, which then applies to urgent records too, unless one is critical.
 constexpr std::int64_t kOverloadPacingTickCount = 4;
-/// The bytes of urgent frames in one period, about those of two line ends. With their copies and the far ends' records,
-/// more can fill a link of 10 Mbit/s, which then drops the periodic frames. See journal/sparse-frames.md.
-constexpr std::size_t kMaxUncongestedUrgentSize = 2500;
+/// More urgent terminals, as those of a faulted bus, have priority only for their newest record.
+constexpr std::size_t kMaxCompleteUrgentTerminalCount = 12;
+/// On a congested link, a share of the terminals gets its sparse frame at this interval, so that no urgent frame waits
+/// for all of them. The least share fills a datagram.
+constexpr std::int64_t kSparseIntervalTickCount = 3;
+constexpr std::size_t kSparseShareCount = 4;
+constexpr std::size_t kMinSparseShareSize = 14;
 
 /// Returns whether `records` trip `zone` under either of its settings.
 bool is_tripping(const ZoneConfig& zone, Tick tick, ZoneRecords records) {
@@ -75,6 +79,9 @@ void FrameSender::on_tick(Tick tick, Epoch epoch, Timestamp now) {
   const Tick idle_tick =
       get_next_idle_tick(std::max(tick - 1ms - idle_delay_, last_tick_ < tick ? last_tick_ : Tick{}));
   if (is_streaming(tick)) {
+    if (!was_streaming_) {
+      send_passive_end_history(std::min(idle_tick, tick) - 1ms, now);
+    }
     queue_records(std::min(idle_tick, tick), tick);
     raise_priorities(tick);
     // A fixed phase for each substation keeps an area's periodic frames from arriving together after an onset.
@@ -89,6 +96,52 @@ void FrameSender::on_tick(Tick tick, Epoch epoch, Timestamp now) {
     queue_records(idle_tick, idle_tick);
     send_records(Priority::periodic, now);
   }
+  was_streaming_ = is_streaming(tick);
+  replace_endangered_frames(tick, now);
+}
+
+void FrameSender::send_passive_end_history(Tick last_tick, Timestamp now) {
+  destinations_ = ~sparse_masters_;
+  frame_.tick = last_tick;
+  for (const Terminal& terminal : terminals_) {
+    if (destinations_.any() && !station_.monitor.is_picked_up() &&
+        (is_open_end(terminal.config->id) || station_.far_ends.is_requested(terminal.index, last_tick + 1ms))) {
+      add_stored_records(terminal, last_tick - 1ms * int{kMaxFrameTickCount - 1}, Priority::paced, now);
+    }
+  }
+  if (!frame_.blocks.empty()) {
+    send_frame(Priority::paced, now);
+  }
+}
+
+void FrameSender::replace_endangered_frames(Tick tick, Timestamp now) {
+  if (station_.uplink.is_congested(now) && is_streaming(tick)) {
+    endangered_until_ = tick;
+  }
+  delivered_until_ = std::clamp(delivered_until_, tick - RecordRequest::kMaxAge, tick);
+  const Tick idle_tick = get_next_idle_tick(delivered_until_);
+  if (idle_tick > std::min(endangered_until_, tick)) {
+    if (station_.uplink.is_drained(now)) {
+      delivered_until_ = std::max(delivered_until_, std::min(first_queued_tick_ - 1ms, last_tick_));
+    }
+    next_sparse_index_ = 0;
+    return;
+  }
+  if (tick.time_since_epoch().count() % kSparseIntervalTickCount != 0) {
+    return;
+  }
+  const std::size_t share_size = std::max(kMinSparseShareSize, terminals_.size() / kSparseShareCount);
+  const std::span share = std::span(terminals_).subspan(next_sparse_index_);
+  destinations_ = kBothMasters;
+  frame_.tick = idle_tick;
+  for (const Terminal& terminal : share.first(std::min(share_size, share.size()))) {
+    add_stored_records(terminal, idle_tick, Priority::urgent_sparse, now);
+  }
+  if (!frame_.blocks.empty()) {
+    send_frame(Priority::urgent_sparse, now);
+  }
+  next_sparse_index_ = share.size() > share_size ? next_sparse_index_ + share_size : 0;
+  delivered_until_ = next_sparse_index_ == 0 ? idle_tick : delivered_until_;
 }
 
 void FrameSender::queue_records(Tick first_tick, Tick last_tick) {
@@ -101,8 +154,9 @@ void FrameSender::queue_records(Tick first_tick, Tick last_tick) {
 
 void FrameSender::discard_frames() {
   first_queued_tick_ = Tick::max();
+  endangered_until_ = {};
   for (Terminal& terminal : terminals_) {
-    terminal.first_queued_tick = Tick::max();
+    terminal.first_queued_tick = terminal.first_surplus_tick = Tick::max();
     terminal.priority = Priority::periodic;
     terminal.last_repeated_ticks = {};
   }
@@ -161,7 +215,7 @@ void FrameSender::send_due_frames(Timestamp now) {
       (is_area_overloaded() && !is_critical_ && due_priority == Priority::immediate)) {
     return;
   }
-  send_records(Priority::immediate, now);
+  send_urgent_records(now);
   is_critical_ = false;
   if (due_priority == Priority::immediate) {
     return;
@@ -173,6 +227,44 @@ void FrameSender::send_due_frames(Timestamp now) {
   }
   if (due_priority == Priority::periodic) {
     send_records(Priority::periodic, now);
+  }
+}
+
+void FrameSender::send_urgent_records(Timestamp now) {
+  const auto is_due = [](const Terminal& terminal) {
+    return terminal.priority == Priority::immediate || terminal.first_surplus_tick != Tick::max();
+  };
+  const std::size_t due_count = std::ranges::count_if(terminals_, is_due);
+  if (due_count == 0) {
+    return;
+  }
+  const bool has_room = station_.uplink.has_room(now);
+  const bool is_complete = due_count <= kMaxCompleteUrgentTerminalCount;
+  destinations_ = kBothMasters;
+  frame_.tick = last_tick_;
+  const auto send_terminals = [&](Priority priority, const auto& take_first_tick) {
+    for (Terminal& terminal : terminals_) {
+      if (is_due(terminal)) {
+        add_stored_records(terminal, take_first_tick(terminal), priority, now);
+        terminal.priority = Priority::periodic;
+      }
+    }
+    if (!frame_.blocks.empty()) {
+      send_frame(priority, now);
+    }
+  };
+  if (!has_room || !is_complete) {
+    send_terminals(Priority::surplus, [](Terminal& terminal) {
+      terminal.first_surplus_tick = std::min(terminal.first_surplus_tick, terminal.first_queued_tick);
+      return std::exchange(terminal.first_queued_tick, Tick::max());
+    });
+  }
+  if (has_room) {
+    const Tick oldest_surplus_tick = last_tick_ - (is_complete ? 1ms * int{kMaxBlockTickCount - 1} : 0ms);
+    send_terminals(Priority::immediate, [&](Terminal& terminal) {
+      return std::min(std::exchange(terminal.first_queued_tick, Tick::max()),
+                      std::max(std::exchange(terminal.first_surplus_tick, Tick::max()), oldest_surplus_tick));
+    });
   }
 }
 
@@ -195,13 +287,11 @@ void FrameSender::send_sparse_frames(Tick first_tick, Tick last_tick, Predicate 
 void FrameSender::send_records(Priority priority, Timestamp now) {
   destinations_ = kBothMasters;
   if (priority == Priority::periodic && is_streaming(last_tick_) && !terminals_.empty()) {
-    const bool may_be_congested = std::exchange(urgent_size_, 0) > kMaxUncongestedUrgentSize;
-    destinations_ = may_be_congested ? kBothMasters : sparse_masters_;
+    destinations_ = sparse_masters_;
     const auto is_queued = [this](const Terminal& terminal, Tick tick) {
-      return destinations_.any() && tick >= terminal.first_queued_tick;
+      return destinations_.any() && tick >= terminal.first_queued_tick && tick > endangered_until_;
     };
-    send_sparse_frames(first_queued_tick_, last_tick_, is_queued,
-                       may_be_congested ? Priority::urgent_sparse : Priority::sparse, now);
+    send_sparse_frames(first_queued_tick_, last_tick_, is_queued, Priority::sparse, now);
     destinations_ = ~sparse_masters_;
   }
   frame_.tick = last_tick_;
@@ -232,7 +322,7 @@ void FrameSender::repeat_records(std::size_t master_index, const RecordRequest& 
     Tick& last_repeated_tick = terminal.last_repeated_ticks[master_index];
     return is_requested(terminal) && std::exchange(last_repeated_tick, std::max(last_repeated_tick, tick)) < tick;
   };
-  send_sparse_frames(oldest_tick, last_tick, claim_repetition, Priority::urgent_sparse, now);
+  send_sparse_frames(oldest_tick, last_tick, claim_repetition, Priority::repeated_sparse, now);
   if (sparse_masters_[master_index]) {
     return;
   }
@@ -300,9 +390,13 @@ void FrameSender::add_blocks(const Terminal& terminal, Tick first_tick, std::siz
   }
 }
 
-TrafficClass FrameSender::select_traffic_class(Priority priority) const {
+TrafficClass FrameSender::select_traffic_class(Priority priority, Timestamp now) const {
   if (priority == Priority::immediate || priority == Priority::urgent_sparse) {
     return TrafficClass::urgent;
+  }
+  if (priority == Priority::surplus || priority == Priority::repeated_sparse) {
+    return priority == Priority::repeated_sparse && station_.uplink.has_room(now) ? TrafficClass::urgent
+                                                                                  : TrafficClass::bulk;
   }
   // A congested network drops a stream's periodic frames first. Those with a heartbeat keep a master's run unbroken.
   const bool is_expendable =
@@ -311,39 +405,43 @@ TrafficClass FrameSender::select_traffic_class(Priority priority) const {
 }
 
 void FrameSender::send_to_destinations(const Encoder& frame_encoder, TrafficClass traffic_class, Timestamp now) {
+  const MasterSet heartbeat_destinations =
+      traffic_class == TrafficClass::bulk ? MasterSet{} : heartbeat_destinations_ & destinations_;
   for (std::size_t index = 0; index < area_.masters.size(); ++index) {
     if (!destinations_[index]) {
       continue;
     }
     Encoder encoder = frame_encoder;
-    if (heartbeat_destinations_[index]) {
+    if (heartbeat_destinations[index]) {
       encoder.write_with_type_code(heartbeats_[index]);
     }
     station_.endpoint.send_payload(area_.masters[index], (encoder.is_valid() ? encoder : frame_encoder).get_bytes(),
                                    traffic_class, now);
+    station_.uplink.add_datagram(station_.endpoint.get_last_datagram().size(), traffic_class >= TrafficClass::urgent,
+                                 now);
     if (!encoder.is_valid()) {
       station_.endpoint.send_message(area_.masters[index], heartbeats_[index], now);
     }
   }
-  heartbeat_destinations_ &= ~destinations_;
+  heartbeat_destinations_ &= ~heartbeat_destinations;
 }
 
 void FrameSender::send_frame(Priority priority, Timestamp now) {
   std::array<std::uint8_t, kMaxPayloadSize> buffer;
   Encoder frame_encoder(buffer);
-  frame_.kind = priority == Priority::immediate                                       ? FrameKind::urgent
-                : priority == Priority::sparse || priority == Priority::urgent_sparse ? FrameKind::sparse
-                                                                                      : FrameKind::routine;
+  frame_.kind = priority == Priority::immediate || priority == Priority::surplus ? FrameKind::urgent
+                : priority <= Priority::urgent_sparse                            ? FrameKind::sparse
+                                                                                 : FrameKind::routine;
   frame_encoder.write_with_type_code(frame_);
   frame_.blocks.clear();
   if (priority == Priority::repeated) {
     repeat_time_ += static_cast<int>(frame_encoder.get_size()) * kRepeatTimePerByte;
     station_.endpoint.send_payload(area_.masters[destinations_[0] ? 0 : 1], frame_encoder.get_bytes(),
                                    TrafficClass::bulk, now);
+    station_.uplink.add_datagram(station_.endpoint.get_last_datagram().size(), false, now);
     return;
   }
-  urgent_size_ += priority == Priority::immediate ? frame_encoder.get_size() : 0;
-  TrafficClass traffic_class = select_traffic_class(priority);
+  TrafficClass traffic_class = select_traffic_class(priority, now);
   const bool has_copies = priority == Priority::immediate && is_critical_ && !is_area_overloaded();
   for (int count = has_copies ? kCriticalCopyCount : 1; count > 0; --count) {
     send_to_destinations(frame_encoder, traffic_class, now);

@@ -26,7 +26,8 @@ class FrameSender {
     stream_until_ = std::max(stream_until_, station_.clock_monitor.to_monotonic(until));
   }
   bool is_streaming(Tick tick) const {
-    return station_.clock_monitor.to_monotonic(tick) < stream_until_ || station_.monitor.is_picked_up();
+    return station_.clock_monitor.to_monotonic(tick) < stream_until_ || station_.monitor.is_picked_up() ||
+           station_.far_ends.is_requested(tick);
   }
   void on_heartbeat(std::size_t master_index, const MasterHeartbeat& heartbeat) {
     open_ends_[master_index] = heartbeat.open_ends;
@@ -43,10 +44,13 @@ class FrameSender {
 
   /// When a terminal's queued records are sent, in ascending order of priority.
   enum class Priority : std::uint8_t {
-    /// These three are for frames only.
-    repeated,
+    /// These five are for frames only.
     sparse,
+    repeated_sparse,
     urgent_sparse,
+    repeated,
+    /// Urgent records for which the link may have no room.
+    surplus,
     periodic,
     /// Urgency::possible.
     paced,
@@ -60,6 +64,8 @@ class FrameSender {
     std::size_t max_block_size = kMaxBlockSize;
     /// The records from this tick to `last_tick_` are queued.
     Tick first_queued_tick = Tick::max();
+    /// The records from this tick on have been sent only as Priority::surplus.
+    Tick first_surplus_tick = Tick::max();
     Priority priority = Priority::periodic;
     /// For each master, the latest tick that a sparse frame has repeated.
     std::array<Tick, 2> last_repeated_ticks{};
@@ -71,6 +77,13 @@ class FrameSender {
   void queue_records(Tick first_tick, Tick last_tick);
   void raise_priorities(Tick tick);
   void raise_zone_priority(const LocalZone& zone, Tick tick, std::span<const TerminalRecord> records);
+  /// Sends the records of Priority::immediate. A record that the link may have no room for goes without priority, and
+  /// again once it has room.
+  void send_urgent_records(Timestamp now);
+  /// An end that is open or has no infeed does not pick up, so a short fault can have ended before its stream starts.
+  void send_passive_end_history(Tick last_tick, Timestamp now);
+  /// Sends the next sparse frames for the idle ticks whose periodic frames a congested link may drop.
+  void replace_endangered_frames(Tick tick, Timestamp now);
   /// Sends the queued records of the terminals that have at least `priority`.
   void send_records(Priority priority, Timestamp now);
   /// Sends a sparse frame for each stored idle tick from `first_tick` to `last_tick`, with the terminals for which
@@ -81,7 +94,7 @@ class FrameSender {
   void add_stored_records(const Terminal& terminal, Tick first_tick, Priority priority, Timestamp now);
   /// Adds the terminal's records of `tick_count` ticks to `frame_`, in as few blocks as its size limit allows.
   void add_blocks(const Terminal& terminal, Tick first_tick, std::size_t tick_count, Priority priority, Timestamp now);
-  TrafficClass select_traffic_class(Priority priority) const;
+  TrafficClass select_traffic_class(Priority priority, Timestamp now) const;
   /// Sends the encoded frame, with each heartbeat that is due.
   void send_to_destinations(const Encoder& frame_encoder, TrafficClass traffic_class, Timestamp now);
   void send_frame(Priority priority, Timestamp now);
@@ -108,12 +121,16 @@ class FrameSender {
   std::array<SubstationHeartbeat, 2> heartbeats_;
   /// The masters whose item of `heartbeats_` is still to be sent.
   MasterSet heartbeat_destinations_;
-  /// The bytes of the urgent frames since the latest periodic ones.
-  std::size_t urgent_size_ = 0;
+  /// Every idle tick up to the first has left the link or has had a sparse frame. Those up to the second need one.
+  Tick delivered_until_;
+  Tick endangered_until_;
+  /// In `terminals_`: the first without a sparse frame of the idle tick after `delivered_until_`.
+  std::size_t next_sparse_index_ = 0;
   /// The lowest priority that send_due_frames() sends.
   Priority due_priority_ = Priority::immediate;
   /// A queued tick had Urgency::critical.
   bool is_critical_ = false;
+  bool was_streaming_ = false;
 };
 
 }  // namespace wabp

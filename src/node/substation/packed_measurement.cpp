@@ -36,7 +36,7 @@ void visit_readings(Value& value, const auto& visit) {
       visit_readings(*value.second_core, visit);
     }
   } else if constexpr (std::is_same_v<Type, CoreMeasurement>) {
-    // No checkpoint depends on the last five fields, and without them the snapshots of earlier releases stay readable.
+    // No checkpoint depends on the last five fields.
     auto& [current, is_valid, second_harmonic_pu, tick_current, increment, distortion_pu, fifth_harmonic_pu, samples,
            impulse_error_pu, dc_offset, has_samples] = value;
     [&](auto&... fields) { (visit_readings(fields, visit), ...); }(current, is_valid, second_harmonic_pu, tick_current,
@@ -62,14 +62,6 @@ void visit_readings(Value& value, const auto& visit) {
 }
 
 }  // namespace
-
-std::size_t get_max_packed_size(const SubstationConfig& config) {
-  Measurement measurement = make_empty_measurement(get_layout(config));
-  for (TerminalMeasurement& terminal : measurement.terminals) {
-    terminal.second_core.emplace();
-  }
-  return write_readings(measurement, {});
-}
 
 void pack_measurement(const Measurement& measurement, PackedMeasurement& packed) {
   packed.tick = measurement.tick;

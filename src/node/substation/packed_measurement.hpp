@@ -14,9 +14,6 @@ struct PackedMeasurement {
   std::vector<std::uint8_t> readings;
 };
 
-/// Returns the size of PackedMeasurement::readings if every terminal of `config` has two cores.
-std::size_t get_max_packed_size(const SubstationConfig& config);
-
 /// Does not allocate if `packed` has the capacity.
 void pack_measurement(const Measurement& measurement, PackedMeasurement& packed);
 

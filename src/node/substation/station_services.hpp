@@ -1,18 +1,16 @@
 #pragma once
 
+#include <memory>
+
 #include "common/core/equipment_ports.hpp"
 #include "common/wire/authenticator.hpp"
 #include "common/wire/endpoint.hpp"
-#include "node/substation/core_reporter.hpp"
 #include "node/substation/dead_station_exchange.hpp"
-#include "node/substation/disturbance_recorder.hpp"
+#include "node/substation/far_end_exchange.hpp"
 #include "node/substation/far_end_monitor.hpp"
 #include "node/substation/lockout_monitor.hpp"
-#include "node/substation/persistence_interlock.hpp"
-#include "node/substation/record_history.hpp"
-#include "node/substation/trip_input_monitor.hpp"
-#include "node/substation/urgency_detector.hpp"
-#include "protection/measurement/station_monitor.hpp"
+#include "node/substation/measurement_state.hpp"
+#include "node/substation/uplink.hpp"
 #include "protocol/orders/order_replica.hpp"
 #include "protocol/replication/log_service.hpp"
 #include "protocol/timing/clock_monitor.hpp"
@@ -27,16 +25,18 @@ struct StationServices {
   Endpoint endpoint;
   TagAuthenticator authenticator;
   ClockMonitor clock_monitor;
-  StationMonitor monitor;
-  PersistenceInterlock interlock;
+  std::unique_ptr<MeasurementState> measurements;
+  StationMonitor& monitor = measurements->monitor;
+  PersistenceInterlock& interlock = measurements->interlock;
   FarEndExchange far_ends;
   FarEndMonitor far_end_monitor;
   DeadStationExchange dead_stations;
-  CoreReporter core_reporter;
-  RecordHistory history;
-  DisturbanceRecorder recorder{config, monitor, log};
-  UrgencyDetector urgency_detector{config};
-  TripInputMonitor trip_inputs{config};
+  CoreReporter& core_reporter = measurements->core_reporter;
+  RecordHistory& history = measurements->history;
+  DisturbanceRecorder& recorder = measurements->recorder;
+  UrgencyDetector& urgency_detector = measurements->urgency_detector;
+  Uplink uplink{endpoint, config.terminals.size()};
+  TripInputMonitor& trip_inputs = measurements->trip_inputs;
   LockoutMonitor lockouts{config, breaker_driver};
   /// In the order of SubstationConfig::areas.
   std::vector<const OrderReplica*> order_replicas;

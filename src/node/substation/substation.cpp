@@ -8,29 +8,30 @@ namespace {
 
 /// A replacement process must accept the commands that were in flight to its predecessor.
 constexpr Duration kMaxFlightTime = 20ms;
+/// The evidence of such a command is no older than a periodic frame's hold, its path and the command's deadline.
+constexpr int kSnapshotTickCount = 48;
 
 }  // namespace
 
 Substation::Substation(const SubstationConfig& config, const KeyRing& keys, Transport& transport, LogService& log,
-                       MeasurementSource& measurement_source, BreakerDriver& breaker_driver, const ClockReading& start)
+                       MeasurementSource& measurement_source, BreakerDriver& breaker_driver, const ClockReading& start,
+                       std::unique_ptr<MeasurementState> measurements)
     : station_{.config = config,
                .log = log,
                .breaker_driver = breaker_driver,
                .endpoint = Endpoint(config.id, keys, transport, start.time - kMaxFlightTime),
                .authenticator = TagAuthenticator(config.id, keys),
                .clock_monitor = ClockMonitor(config.areas.front(), 2 * config.areas.size(), start),
-               .monitor = StationMonitor(config),
-               .interlock = PersistenceInterlock(config),
+               .measurements = measurements ? std::move(measurements) : std::make_unique<MeasurementState>(config),
                .far_ends = FarEndExchange(config),
                .far_end_monitor = FarEndMonitor(config, start),
-               .dead_stations = DeadStationExchange(config, station_.endpoint, start.time),
-               .core_reporter = CoreReporter(config),
-               .history = RecordHistory(config.terminals.size())},
+               .dead_stations = DeadStationExchange(config, station_.endpoint, start.time)},
       transport_(transport),
       measurement_source_(measurement_source),
       now_(start.time),
       last_read_tick_(to_tick(start.time)),
-      last_recorded_tick_(last_read_tick_) {
+      last_recorded_tick_(station_.measurements->get_warm_up_tick().value_or(last_read_tick_)) {
+  station_.recorder.set_log(log);
   // A replacement's first frames must displace those of its predecessor.
   station_.endpoint.assume_reachable(start.time);
   for (std::size_t area_index = 0; area_index < config.areas.size(); ++area_index) {
@@ -114,7 +115,9 @@ bool Substation::relay_datagram(NodeId sender, const AreaConfig& area, ByteSpan 
                                                                 is_clock_message(datagram[kHeaderSize]))))) {
     return false;
   }
-  transport_.send_datagram(header->receiver, datagram, TrafficClass::urgent);
+  const bool is_prioritized = datagram[kHeaderSize] != FarEndRecord::kTypeCode || station_.uplink.has_room(now_);
+  transport_.send_datagram(header->receiver, datagram, is_prioritized ? TrafficClass::urgent : TrafficClass::bulk);
+  station_.uplink.add_datagram(datagram.size(), is_prioritized, now_);
   return true;
 }
 
@@ -239,7 +242,7 @@ void Substation::process_measurement(const Measurement& measurement) {
     }
   }
   station_.dead_stations.on_records(station_.monitor.get_completed(measurement), records, now_);
-  station_.far_ends.send_due_records(measurement.tick, station_.urgency_detector, station_.history, station_.endpoint,
+  station_.far_ends.send_due_records(measurement.tick, station_.urgency_detector, station_.history, station_.uplink,
                                      now_);
   station_.recorder.add_tick(measurement, records);
 }
@@ -272,27 +275,37 @@ bool Substation::is_replaceable() const {
          });
 }
 
-SubstationSnapshot Substation::make_snapshot(std::vector<PackedMeasurement> measurements) {
+std::vector<SubstationSnapshot::TickRecords> Substation::copy_latest_records(int tick_count) const {
+  std::vector<SubstationSnapshot::TickRecords> copies;
+  for (Tick tick = last_recorded_tick_ - (tick_count - 1) * 1ms; tick <= last_recorded_tick_; tick += 1ms) {
+    if (const auto records = station_.history.find_records(tick); !records.empty()) {
+      copies.push_back({tick, {records.begin(), records.end()}});
+    }
+  }
+  return copies;
+}
+
+SubstationSnapshot Substation::make_preview() const {
+  return {.is_clock_good = station_.clock_monitor.is_good(),
+          .layout = get_layout(station_.config),
+          .records = copy_latest_records(1)};
+}
+
+SubstationSnapshot Substation::make_snapshot() {
   SubstationSnapshot snapshot{.is_clock_good = station_.clock_monitor.is_good(),
                               .lockouts = station_.lockouts.make_snapshot(),
                               .suspect_bays = station_.monitor.list_suspect_bays(),
                               .offset_margins = station_.far_end_monitor.make_snapshot(),
+                              .last_tick = last_recorded_tick_,
                               .layout = get_layout(station_.config),
-                              .measurements = std::move(measurements)};
+                              .records = copy_latest_records(kSnapshotTickCount)};
   for (const auto& member : members_) {
     member->add_to_snapshot(snapshot);
-  }
-  for (int age_ms = RecordHistory::kTickCount - 1; age_ms >= 0; --age_ms) {
-    const Tick tick = last_recorded_tick_ - age_ms * 1ms;
-    if (const auto records = station_.history.find_records(tick); !records.empty()) {
-      snapshot.records.push_back({tick, {records.begin(), records.end()}});
-    }
   }
   return snapshot;
 }
 
 void Substation::restore_snapshot(const SubstationSnapshot& snapshot) {
-  station_.monitor.skip_startup();
   station_.far_end_monitor.restore_snapshot(snapshot.offset_margins);
   station_.lockouts.restore_snapshot(snapshot.lockouts);
   if (snapshot.is_clock_good) {
@@ -304,21 +317,7 @@ void Substation::restore_snapshot(const SubstationSnapshot& snapshot) {
   if (snapshot.layout != get_layout(station_.config)) {
     return;
   }
-  Measurement measurement = make_empty_measurement(snapshot.layout);
-  const auto measurements = skip_initial_fault(snapshot.measurements, station_.config);
-  if (!measurements.empty()) {
-    last_recorded_tick_ = measurements.front().tick - 1ms;
-    if (!snapshot.records.empty()) {
-      station_.monitor.restore_failed_cts(measurements.front().tick, snapshot.records.back().records);
-    }
-  }
-  for (const PackedMeasurement& packed : measurements) {
-    // These records may differ from those that the predecessor sent, so they are not kept as evidence.
-    if (admit_tick(packed.tick) && unpack_measurement(packed, measurement)) {
-      station_.recorder.restore_tick(measurement, monitor_measurement(measurement, snapshot.is_clock_good));
-      station_.trip_inputs.add_measurement(station_.monitor.get_completed(measurement));
-    }
-  }
+  last_recorded_tick_ = std::max(last_recorded_tick_, snapshot.last_tick);
   station_.monitor.restore_suspect_bays(snapshot.suspect_bays);
   for (const auto& [tick, records] : snapshot.records) {
     if (records.size() == snapshot.layout.terminals.size()) {

@@ -11,9 +11,11 @@ namespace wabp {
 /// The state machine of one substation. It does not allocate after construction.
 class Substation final : public Node {
  public:
-  /// All arguments but `keys` and `start` must outlive the substation.
+  /// All arguments before `start`, except `keys`, must outlive the substation. A replacement passes the `measurements`
+  /// that it has warmed up.
   Substation(const SubstationConfig& config, const KeyRing& keys, Transport& transport, LogService& log,
-             MeasurementSource& measurement_source, BreakerDriver& breaker_driver, const ClockReading& start);
+             MeasurementSource& measurement_source, BreakerDriver& breaker_driver, const ClockReading& start,
+             std::unique_ptr<MeasurementState> measurements = nullptr);
   Substation(const Substation&) = delete;
   Substation& operator=(const Substation&) = delete;
 
@@ -31,8 +33,10 @@ class Substation final : public Node {
 
   /// False while a window may be open, or a breaker-failure timer or a recording may run; a snapshot holds none.
   bool is_replaceable() const;
-  /// `measurements` are the latest that the substation has read. Call it last: it closes the logged coverage.
-  SubstationSnapshot make_snapshot(std::vector<PackedMeasurement> measurements);
+  /// Returns the part of a snapshot that MeasurementState::begin_warm_up() needs.
+  SubstationSnapshot make_preview() const;
+  /// Call it last: it closes the logged coverage.
+  SubstationSnapshot make_snapshot();
   /// Call before the first event.
   void restore_snapshot(const SubstationSnapshot& snapshot);
 
@@ -51,6 +55,8 @@ class Substation final : public Node {
   /// Returns false if `tick` repeats an earlier one and must be skipped. After a large regression it resets the
   /// monitor.
   bool admit_tick(Tick tick);
+  /// Returns the stored records of the latest `tick_count` ticks.
+  std::vector<SubstationSnapshot::TickRecords> copy_latest_records(int tick_count) const;
   std::span<const TerminalRecord> monitor_measurement(const Measurement& measurement, bool is_clock_good);
   void process_measurement(const Measurement& measurement);
 

@@ -4,10 +4,10 @@
 #include <vector>
 
 #include "common/core/input_state.hpp"
+#include "common/core/measurement_layout.hpp"
 #include "common/core/operator_order.hpp"
 #include "common/core/terminal_record.hpp"
 #include "node/substation/lockout_monitor.hpp"
-#include "node/substation/packed_measurement.hpp"
 
 namespace wabp {
 
@@ -39,11 +39,11 @@ struct SubstationSnapshot {
   std::vector<OffsetMargin> offset_margins;
   std::vector<AreaState> areas;
   std::vector<SignedOrder> orders;
-  /// Of `measurements` and `records`.
+  /// The latest tick that the process has handled.
+  Tick last_tick;
+  /// Of `records`.
   MeasurementLayout layout;
-  /// Oldest first.
-  std::vector<PackedMeasurement> measurements;
-  /// The latest records as they were sent, on which a command in flight may rest.
+  /// The latest records as they were sent, oldest first, on which a command in flight may rest.
   std::vector<TickRecords> records;
   /// The last stNum of the GOOSE trip data set, or 0.
   std::uint32_t goose_st_num = 0;

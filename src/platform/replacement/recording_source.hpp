@@ -1,14 +1,12 @@
 #pragma once
 
-#include <functional>
-
 #include "common/core/equipment_ports.hpp"
 #include "node/substation/packed_measurement.hpp"
 
 namespace wabp {
 
-/// Keeps the latest measurements of a source in single precision. A replacement process rebuilds its references from
-/// them.
+/// Keeps the latest measurements of a source in single precision. A replacement process builds its references from
+/// them. Recording allocates.
 class RecordingSource final : public MeasurementSource {
  public:
   /// The longest latch of the fault rule, 400 ms, and the reference cycles before it.
@@ -20,18 +18,12 @@ class RecordingSource final : public MeasurementSource {
   Timestamp get_wakeup_time(Tick required_tick) const override { return source_.get_wakeup_time(required_tick); }
   bool has_failed_input(Timestamp now) const override { return source_.has_failed_input(now); }
 
-  /// Makes read_measurement() return the recorded measurements after `tick` again, each after a call of `amend`.
-  void rewind_to(Tick tick, const std::function<void(Measurement&)>& amend = {});
-
-  /// Forgets all but the measurements that rewind_to() may need, and frees their memory for a snapshot.
-  void release_buffers();
-  /// Restores the memory, so that read_measurement() does not allocate.
-  void reserve_buffers();
-
-  /// Requires that one has been read.
-  const PackedMeasurement& get_latest() { return get_recorded(1); }
-  /// Returns the recorded measurements, oldest first, and forgets them.
-  std::vector<PackedMeasurement> take_measurements();
+  /// Makes read_measurement() return the recorded measurements after `tick` again.
+  void rewind_to(Tick tick);
+  /// Returns the recorded measurements, oldest first, and forgets them. It leaves the latest `kept_count`, and those
+  /// that read_measurement() has yet to repeat.
+  std::vector<PackedMeasurement> take_measurements(std::size_t kept_count = 0);
+  void stop_recording() { is_recording_ = false; }
 
  private:
   /// `age` is 1 for the latest.
@@ -40,7 +32,7 @@ class RecordingSource final : public MeasurementSource {
   MeasurementSource& source_;
   Measurement repeated_;
   std::array<PackedMeasurement, kTickCount> recorded_;
-  std::size_t max_packed_size_;
+  bool is_recording_ = true;
   /// The number of measurements ever recorded, and of those still held.
   std::size_t count_ = 0;
   std::size_t held_count_ = 0;

@@ -13,8 +13,9 @@ namespace wabp {
 namespace {
 
 constexpr Duration kIdleInterval = 500us;
-constexpr std::uint32_t kMaxPartSize = 64U << 20U;
+constexpr std::uint32_t kMaxSnapshotSize = 64U << 20U;
 constexpr const char* kSocketPrefix = "@wabp/";
+constexpr const char* kPreviewPrefix = "@wabp-preview/";
 constexpr const char* kLockPrefix = "@wabp-replacement/";
 /// While neither process protects, each waits this long for the other.
 constexpr Duration kTransferTimeout = 1s;
@@ -102,21 +103,91 @@ void notify_service_manager() {
   }
 }
 
+/// Returns no descriptor, after a warning, if `path` stays in use for `timeout`.
+FileDescriptor open_listener(const std::string& path, Duration timeout) try {
+  FileDescriptor listener = open_socket(SOCK_STREAM | SOCK_NONBLOCK);
+  retry_bind(timeout, [&] { check_system_call(apply_address(::bind, listener, path) ? 0 : -1, "bind"); });
+  check_system_call(::listen(listener.get(), 1), "listen");
+  return listener;
+} catch (const std::system_error& error) {
+  spdlog::warn("--replace cannot reach this process: {}", error.what());
+  return FileDescriptor();
+}
+
+/// Returns no descriptor unless a process of the same user listens at `path`.
+FileDescriptor connect_to_daemon(const std::string& path) {
+  FileDescriptor connection = open_socket(SOCK_STREAM | SOCK_NONBLOCK);
+  return apply_address(::connect, connection, path) && find_peer_process(connection) ? std::move(connection)
+                                                                                     : FileDescriptor();
+}
+
+/// After a failed or partial send, the replacement rejects the snapshot and starts without one.
+void send_snapshot(const FileDescriptor& connection, ByteSpan snapshot, Duration deadline) {
+  const auto size = static_cast<std::uint32_t>(snapshot.size());
+  if (send_bytes(connection, &size, sizeof size, deadline)) {
+    send_bytes(connection, snapshot.data(), size, deadline);
+  }
+  ::shutdown(connection.get(), SHUT_WR);
+}
+
+SnapshotBytes wait_for_snapshot(const FileDescriptor& connection, std::chrono::seconds timeout,
+                                const std::function<void()>& on_idle) {
+  if (connection.get() < 0) {
+    return {};
+  }
+  const Duration started_at = read_monotonic_time();
+  bool has_reported_wait = false;
+  for (pollfd entry{.fd = connection.get(), .events = POLLIN}; entry.revents == 0;) {
+    const Duration elapsed = read_monotonic_time() - started_at;
+    if (elapsed > 1s && !std::exchange(has_reported_wait, true)) {
+      spdlog::info("waiting until the running process has no pickup, recent trip or unwritten log entry");
+    }
+    if (elapsed > timeout) {
+      throw std::runtime_error(
+          fmt::format("the running process did not stop within {} s, and was not replaced: it has a lasting pickup or "
+                      "unwritten log entries, or it is hung. Check `wabp status`, then try again or restart it",
+                      timeout.count()));
+    }
+    on_idle();
+    wait_for_events({&entry, 1}, kIdleInterval);
+  }
+  const Duration deadline = read_monotonic_time() + kTransferTimeout;
+  SnapshotBytes snapshot;
+  // Release 0.7.0 sends several parts, and waits until they are read.
+  int part_count = 0;
+  for (std::uint32_t size = 0; receive_bytes(connection, &size, sizeof size, deadline); ++part_count) {
+    snapshot.resize(std::min(size, kMaxSnapshotSize));
+    if (size > kMaxSnapshotSize || !receive_bytes(connection, snapshot.data(), size, deadline)) {
+      return {};
+    }
+  }
+  return part_count == 1 ? std::move(snapshot) : SnapshotBytes{};
+}
+
 }  // namespace
+
+PreviewListener::PreviewListener(std::string listen_address, std::function<SnapshotBytes()> make_preview)
+    : listen_address_(std::move(listen_address)), make_preview_(std::move(make_preview)) {
+  start_listening(0s);
+}
+
+void PreviewListener::start_listening(Duration timeout) {
+  listener_ = open_listener(kPreviewPrefix + listen_address_, timeout);
+}
+
+void PreviewListener::process_events(Timestamp /*now*/) {
+  if (const FileDescriptor connection(::accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC));
+      find_peer_process(connection)) {
+    send_snapshot(connection, make_preview_(), {});
+  }
+}
 
 ReplacementListener::ReplacementListener(std::string listen_address) : listen_address_(std::move(listen_address)) {
   start_listening(0s);
 }
 
-void ReplacementListener::start_listening(Duration timeout) try {
-  listener_ = open_socket(SOCK_STREAM | SOCK_NONBLOCK);
-  retry_bind(timeout, [this] {
-    check_system_call(apply_address(::bind, listener_, kSocketPrefix + listen_address_) ? 0 : -1, "bind");
-  });
-  check_system_call(::listen(listener_.get(), 1), "listen");
-} catch (const std::system_error& error) {
-  spdlog::warn("--replace cannot reach this process: {}", error.what());
-  listener_ = FileDescriptor();
+void ReplacementListener::start_listening(Duration timeout) {
+  listener_ = open_listener(kSocketPrefix + listen_address_, timeout);
 }
 
 void ReplacementListener::process_events(Timestamp /*now*/) {
@@ -133,18 +204,11 @@ bool ReplacementListener::poll_replacement() {
   return connection_.get() >= 0;
 }
 
-bool ReplacementListener::transfer_node(const SnapshotParts& snapshot, const std::function<void()>& rebind_address) {
+bool ReplacementListener::transfer_node(ByteSpan snapshot, const std::function<void()>& rebind_address) {
   listener_ = FileDescriptor();
   const FileDescriptor connection = std::move(connection_);
   const Duration deadline = read_monotonic_time() + kTransferTimeout;
-  // After a failed or partial send, the replacement rejects the snapshot and starts without one.
-  for (const std::vector<std::uint8_t>& part : snapshot) {
-    const auto size = static_cast<std::uint32_t>(part.size());
-    if (!send_bytes(connection, &size, sizeof size, deadline) || !send_bytes(connection, part.data(), size, deadline)) {
-      break;
-    }
-  }
-  ::shutdown(connection.get(), SHUT_WR);
+  send_snapshot(connection, snapshot, deadline);
   if (char confirmation = 0; receive_bytes(connection, &confirmation, 1, deadline)) {
     return true;
   }
@@ -165,38 +229,14 @@ ReplacementClient::ReplacementClient(std::string listen_address)
   }
 }
 
-SnapshotParts ReplacementClient::receive_snapshot(std::chrono::seconds timeout, const std::function<void()>& on_idle,
-                                                  const std::function<void()>& on_stop) {
-  SnapshotParts snapshot;
-  FileDescriptor connection = open_socket(SOCK_STREAM | SOCK_NONBLOCK);
-  if (!apply_address(::connect, connection, kSocketPrefix + listen_address_) || !find_peer_process(connection)) {
-    return snapshot;
-  }
-  connection_ = std::move(connection);
-  const Duration started_at = read_monotonic_time();
-  bool has_reported_wait = false;
-  for (pollfd entry{.fd = connection_.get(), .events = POLLIN}; entry.revents == 0;) {
-    const Duration elapsed = read_monotonic_time() - started_at;
-    if (elapsed > 1s && !std::exchange(has_reported_wait, true)) {
-      spdlog::info("waiting until the running process has no pickup, recent trip or unwritten log entry");
-    }
-    if (elapsed > timeout) {
-      throw std::runtime_error(
-          fmt::format("the running process did not stop within {} s, and was not replaced: it has a lasting pickup or "
-                      "unwritten log entries, or it is hung. Check `wabp status`, then try again or restart it",
-                      timeout.count()));
-    }
-    on_idle();
-    wait_for_events({&entry, 1}, kIdleInterval);
-  }
-  on_stop();
-  const Duration deadline = read_monotonic_time() + kTransferTimeout;
-  for (std::uint32_t size = 0; receive_bytes(connection_, &size, sizeof size, deadline);) {
-    if (size > kMaxPartSize || !receive_bytes(connection_, snapshot.emplace_back(size).data(), size, deadline)) {
-      return {};
-    }
-  }
-  return snapshot;
+SnapshotBytes ReplacementClient::receive_preview(std::chrono::seconds timeout,
+                                                 const std::function<void()>& on_idle) const {
+  return wait_for_snapshot(connect_to_daemon(kPreviewPrefix + listen_address_), timeout, on_idle);
+}
+
+SnapshotBytes ReplacementClient::receive_snapshot(std::chrono::seconds timeout, const std::function<void()>& on_idle) {
+  connection_ = connect_to_daemon(kSocketPrefix + listen_address_);
+  return wait_for_snapshot(connection_, timeout, on_idle);
 }
 
 void ReplacementClient::confirm_takeover() {

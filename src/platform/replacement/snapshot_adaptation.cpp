@@ -4,18 +4,9 @@
 
 namespace wabp {
 
-void adapt_snapshot(SubstationSnapshot& snapshot, const MeasurementLayout& layout, const PackedMeasurement& latest) {
-  Measurement measurement = make_empty_measurement(layout);
-  if (snapshot.layout == layout || !unpack_measurement(latest, measurement)) {
+void adapt_snapshot(SubstationSnapshot& snapshot, const MeasurementLayout& layout) {
+  if (snapshot.layout == layout) {
     return;
-  }
-  Measurement old_measurement = make_empty_measurement(snapshot.layout);
-  for (PackedMeasurement& packed : snapshot.measurements) {
-    if (!unpack_measurement(packed, old_measurement)) {
-      return;
-    }
-    copy_shared_readings(old_measurement, snapshot.layout, measurement, layout);
-    pack_measurement(measurement, packed);
   }
   for (SubstationSnapshot::TickRecords& tick_records : snapshot.records) {
     const std::vector<TerminalRecord> old_records = std::exchange(tick_records.records, {});

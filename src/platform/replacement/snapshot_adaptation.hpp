@@ -5,8 +5,7 @@
 namespace wabp {
 
 /// Converts the snapshot of a process with other buses or terminals to `layout`, so that the zones that both processes
-/// have stay protected. What the predecessor did not measure takes its readings from `latest`, which has `layout`, and
-/// gets records of bad quality.
-void adapt_snapshot(SubstationSnapshot& snapshot, const MeasurementLayout& layout, const PackedMeasurement& latest);
+/// have stay protected. What the predecessor did not measure gets records of bad quality.
+void adapt_snapshot(SubstationSnapshot& snapshot, const MeasurementLayout& layout);
 
 }  // namespace wabp

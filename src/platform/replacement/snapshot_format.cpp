@@ -1,7 +1,5 @@
 #include "platform/replacement/snapshot_format.hpp"
 
-#include <utility>
-
 #include "common/wire/codec.hpp"
 
 namespace wabp {
@@ -11,31 +9,21 @@ constexpr std::uint8_t kSnapshotVersion = 5;
 
 }  // namespace
 
-SnapshotParts encode_snapshot(SubstationSnapshot snapshot) {
-  SnapshotParts parts(1);
-  for (PackedMeasurement& measurement : snapshot.measurements) {
-    parts.push_back(std::exchange(measurement.readings, {}));
-  }
-  parts.front().resize(sizeof kSnapshotVersion + get_encoded_size(snapshot));
-  Encoder encoder(parts.front());
+std::vector<std::uint8_t> encode_snapshot(const SubstationSnapshot& snapshot) {
+  std::vector<std::uint8_t> bytes(sizeof kSnapshotVersion + get_encoded_size(snapshot));
+  Encoder encoder(bytes);
   encoder.write(kSnapshotVersion);
   encoder.write(snapshot);
-  return parts;
+  return bytes;
 }
 
-std::optional<SubstationSnapshot> decode_snapshot(SnapshotParts parts) {
-  Decoder decoder(parts.empty() ? ByteSpan{} : parts.front());
+std::optional<SubstationSnapshot> decode_snapshot(ByteSpan bytes) {
+  Decoder decoder(bytes);
   if (decoder.read_value<std::uint8_t>() != kSnapshotVersion) {
     return std::nullopt;
   }
   auto snapshot = decoder.read_value<SubstationSnapshot>();
-  if (!decoder.is_valid() || !decoder.is_at_end() || parts.size() != 1 + snapshot.measurements.size()) {
-    return std::nullopt;
-  }
-  for (std::size_t index = 0; index < snapshot.measurements.size(); ++index) {
-    snapshot.measurements[index].readings = std::move(parts[1 + index]);
-  }
-  return snapshot;
+  return decoder.is_valid() && decoder.is_at_end() ? std::optional(std::move(snapshot)) : std::nullopt;
 }
 
 }  // namespace wabp

@@ -2,14 +2,14 @@
 
 #include <optional>
 
+#include "common/core/node.hpp"
 #include "node/substation/substation_snapshot.hpp"
-#include "platform/replacement/snapshot_parts.hpp"
 
 namespace wabp {
 
-SnapshotParts encode_snapshot(SubstationSnapshot snapshot);
+std::vector<std::uint8_t> encode_snapshot(const SubstationSnapshot& snapshot);
 
-/// Returns nullopt for another format version and for malformed or missing parts.
-std::optional<SubstationSnapshot> decode_snapshot(SnapshotParts parts);
+/// Returns nullopt for another format version and for malformed `bytes`.
+std::optional<SubstationSnapshot> decode_snapshot(ByteSpan bytes);
 
 }  // namespace wabp

@@ -42,17 +42,34 @@ bool SimulatedNode::replace_process(Timestamp now, Incarnation incarnation) {
   if (!is_runnable() || !pending_sends_.empty() || !predecessor.is_replaceable()) {
     return false;
   }
-  SubstationSnapshot snapshot = predecessor.make_snapshot(recording_source_->take_measurements());
+  SubstationSnapshot snapshot = predecessor.make_snapshot();
   log_->flush_entries();
-  create_process(now, incarnation);
-  PackedMeasurement latest;
-  pack_measurement(projected_source_->get_measurement(), latest);
-  adapt_snapshot(snapshot, get_layout(std::get<SubstationDaemonConfig>(files_.config).substation), latest);
+  create_process(now, incarnation, &snapshot);
   dynamic_cast<Substation&>(*process_).restore_snapshot(snapshot);
   return true;
 }
 
-void SimulatedNode::create_process(Timestamp now, Incarnation incarnation) {
+std::unique_ptr<MeasurementState> SimulatedNode::warm_up_state(const SubstationConfig& config,
+                                                               SubstationSnapshot& snapshot,
+                                                               std::vector<PackedMeasurement> measurements) const {
+  // A real replacement records its own. Here, what only it measures keeps its latest reading.
+  const MeasurementLayout layout = get_layout(config);
+  Measurement measurement = projected_source_->get_measurement();
+  Measurement old_measurement = make_empty_measurement(snapshot.layout);
+  for (PackedMeasurement& packed : measurements) {
+    unpack_measurement(packed, old_measurement);
+    copy_shared_readings(old_measurement, snapshot.layout, measurement, layout);
+    pack_measurement(measurement, packed);
+  }
+  adapt_snapshot(snapshot, layout);
+  auto state = std::make_unique<MeasurementState>(config);
+  for (const PackedMeasurement& packed : state->begin_warm_up(snapshot, measurements)) {
+    state->warm_up(packed);
+  }
+  return state;
+}
+
+void SimulatedNode::create_process(Timestamp now, Incarnation incarnation, SubstationSnapshot* snapshot) {
   process_.reset();
   charged_record_time_ = {};
   watchdog_.reset();
@@ -79,8 +96,11 @@ void SimulatedNode::create_process(Timestamp now, Incarnation incarnation) {
   const SubstationConfig& config = std::get<SubstationDaemonConfig>(files_.config).substation;
   log_ = make_deterministic_log_service(config, disk_.get_store(), incarnation, std::move(catalog));
   BreakerDriver& breaker_driver = *this;
-  process_ = std::make_unique<Substation>(config, files_.keys, transport, *log_, connect_source(config), breaker_driver,
-                                          read_clock());
+  auto measurements = snapshot != nullptr ? recording_source_->take_measurements() : std::vector<PackedMeasurement>{};
+  MeasurementSource& source = connect_source(config);
+  process_ = std::make_unique<Substation>(
+      config, files_.keys, transport, *log_, source, breaker_driver, read_clock(),
+      snapshot != nullptr ? warm_up_state(config, *snapshot, std::move(measurements)) : nullptr);
 }
 
 MeasurementSource& SimulatedNode::connect_source(const SubstationConfig& config) {

@@ -15,6 +15,9 @@
 
 namespace wabp {
 
+class MeasurementState;
+struct SubstationSnapshot;
+
 class Master;
 
 /// One master or substation process and its machine in virtual time. It mirrors the daemons' EventLoop.
@@ -77,7 +80,10 @@ class SimulatedNode final : private Transport, private BreakerDriver {
   void trip_breaker(TerminalId breaker, Timestamp now) override;
   void set_lockout(TerminalId breaker, bool is_locked_out) override;
 
-  void create_process(Timestamp now, Incarnation incarnation);
+  /// A replacement has the `snapshot` of its predecessor, which this adapts to the installed files.
+  void create_process(Timestamp now, Incarnation incarnation, SubstationSnapshot* snapshot = nullptr);
+  std::unique_ptr<MeasurementState> warm_up_state(const SubstationConfig& config, SubstationSnapshot& snapshot,
+                                                  std::vector<PackedMeasurement> measurements) const;
   MeasurementSource& connect_source(const SubstationConfig& config);
   bool is_runnable() const { return is_running_ && !is_paused_; }
   Timestamp to_local_time(Timestamp true_time) const { return true_time + clock_error_.get_offset(true_time); }

@@ -41,11 +41,7 @@ class FailedReplacement : public StormDeploymentTest {
   ChildProcess start_failing_replacement(int signal_number) const {
     return ChildProcess::fork_function("replacement", [&] {
       ReplacementClient client(config.runtime.listen_address);
-      return client.receive_snapshot(
-                       60s, [] {}, [] {})
-                     .empty()
-                 ? EXIT_FAILURE
-                 : std::raise(signal_number);
+      return client.receive_snapshot(60s, [] {}).empty() ? EXIT_FAILURE : std::raise(signal_number);
     });
   }
 
@@ -114,7 +110,7 @@ TEST(ReplacementClientTest, GivesUpIfTheRunningProcessNeverStops) {
   const std::string address = "test-" + std::to_string(::getpid());
   ReplacementListener listener(address);
   const auto accept_replacement = [&] { listener.process_events({}); };
-  EXPECT_THAT([&] { ReplacementClient(address).receive_snapshot(1s, accept_replacement, [] {}); },
+  EXPECT_THAT([&] { ReplacementClient(address).receive_snapshot(1s, accept_replacement); },
               testing::ThrowsMessage<std::runtime_error>(HasSubstr("did not stop within 1 s")));
   EXPECT_FALSE(listener.poll_replacement());
 }

@@ -1,8 +1,9 @@
 // See journal/bugs/large-stations-exceed-fixed-capacities.md.
 
+#include <gmock/gmock.h>
+
 #include "node/area_harness/area_harness.hpp"
 #include "operations/admin/status_json.hpp"
-#include "support/expected_failure.hpp"
 #include "support/hub_grid.hpp"
 
 namespace wabp {
@@ -103,19 +104,12 @@ TEST(LargeStation, BlockOfOneBreakerLeavesTheOtherZonesHealthy) {
   EXPECT_THAT(block_breaker(63), testing::IsEmpty());
 }
 
-// The new process evaluates each reading of the snapshot while neither process sends. One takes about 1.3 us.
-TEST(LargeStation, ReplacementEvaluatesFewReadingsBeforeItSends) {
-  constexpr std::size_t kMaxReadingCount = 5000;
-  const auto count_readings = [](int line_count) {
-    HubArea area(line_count);
-    AreaHarness::Host& hub = area.get_hub();
-    const SubstationSnapshot snapshot =
-        dynamic_cast<Substation&>(*hub.process).make_snapshot(hub.source->take_measurements());
-    return snapshot.measurements.size() * snapshot.layout.terminals.size();
-  };
-  EXPECT_LE(count_readings(8), kMaxReadingCount);
-  EXPECT_THAT(count_readings(36), has_known_bug("a reload interrupts a large substation", testing::Le(kMaxReadingCount),
-                                                testing::Le(37U * 500)));
+// Neither process sends while the snapshot passes, and one record takes about 0.3 us.
+TEST(LargeStation, ReplacementReceivesFewRecordsBeforeItSends) {
+  constexpr std::size_t kMaxRecordCount = 5000;
+  HubArea area(63);
+  const SubstationSnapshot snapshot = dynamic_cast<Substation&>(*area.get_hub().process).make_snapshot();
+  EXPECT_LE(snapshot.records.size() * snapshot.layout.terminals.size(), kMaxRecordCount);
 }
 
 }  // namespace

@@ -29,7 +29,6 @@ TEST(PackedMeasurementTest, KeepsEveryFieldAndRejectsAnotherLayout) {
   original.terminals[1].is_metered = false;
   PackedMeasurement packed;
   pack_measurement(original, packed);
-  EXPECT_LT(packed.readings.size(), get_max_packed_size(config));
 
   Measurement copy = make_empty_measurement(get_layout(config));
   copy.terminals[1].second_core.emplace();
@@ -52,7 +51,7 @@ TEST(PackedMeasurementTest, KeepsEveryFieldAndRejectsAnotherLayout) {
   }
 }
 
-TEST(RecordingSourceTest, RepeatsTheLatestTicksAfterReleasingItsBuffers) {
+TEST(RecordingSourceTest, RepeatsTheTicksThatItHasNotHandedOut) {
   struct CountingSource : MeasurementSource {
     const Measurement* read_measurement(Timestamp /*now*/) override {
       measurement.tick += 1ms;
@@ -65,18 +64,18 @@ TEST(RecordingSourceTest, RepeatsTheLatestTicksAfterReleasingItsBuffers) {
   while (counter.measurement.tick < Tick{1s}) {
     source.read_measurement({});
   }
-  source.release_buffers();
-  source.rewind_to(Tick{995ms}, [](Measurement& measurement) { measurement.terminals[0].trip_inputs = {7, 3, 1}; });
-  source.reserve_buffers();
+  const std::vector<PackedMeasurement> measurements = source.take_measurements(10);
+  EXPECT_EQ(measurements.size(), RecordingSource::kTickCount - 10);
+  EXPECT_EQ(measurements.back().tick, Tick{990ms});
+  source.rewind_to(Tick{995ms});
+  EXPECT_EQ(source.take_measurements().back().tick, Tick{995ms});
+  source.stop_recording();
   for (Tick tick{996ms}; tick <= Tick{1010ms}; tick += 1ms) {
     const Measurement& measurement = *source.read_measurement({});
     EXPECT_EQ(measurement.tick, tick);
     EXPECT_EQ(measurement.terminals[0].increment[0], -20);
-    EXPECT_EQ(measurement.terminals[0].trip_inputs, tick <= Tick{1s} ? (TripInputs{7, 3, 1}) : TripInputs{});
   }
-  const std::vector<PackedMeasurement> measurements = source.take_measurements();
-  EXPECT_EQ(measurements.front().tick, Tick{961ms});
-  EXPECT_EQ(measurements.size(), 50);
+  EXPECT_EQ(source.take_measurements().back().tick, Tick{1s});
 }
 
 }  // namespace

@@ -105,6 +105,8 @@ TEST(Recording, ReplacementJustBeforeOrAfterAFaultLosesNoSample) {
 /// The recorder of one substation, with measurements that the test sets.
 class Recorder : public testing::Test, protected LogService {
  protected:
+  Recorder() { recorder.set_log(*this); }
+
   void append_entry(const LogEntry& entry) override { entries.push_back(entry); }
   void on_message(NodeId /*sender*/, const ReplicationMessage& /*message*/) override {}
   void on_timer(Timestamp /*now*/, MessageSender& /*sender*/) override {}
@@ -121,7 +123,7 @@ class Recorder : public testing::Test, protected LogService {
   const SubstationConfig config{.buses = {{.base_kv = 230}}, .terminals = {{}}, .zones = {{.terminals = {{}}}}};
   Measurement measurement{.tick = Tick{1000s}, .buses = {{.voltage = {1, 2, 3}, .is_valid = true}}, .terminals = {{}}};
   const StationMonitor monitor{SubstationConfig{}};
-  DisturbanceRecorder recorder{config, monitor, *this};
+  DisturbanceRecorder recorder{config, monitor};
   Duration monotonic_time{};
   std::vector<LogEntry> entries;
 };

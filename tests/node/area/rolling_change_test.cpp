@@ -188,8 +188,7 @@ TEST(SnapshotTest, CommandMayRestOnThePredecessorsRecords) {
     harness.run_for(504ms);
     const TerminalId breaker = harness.grid.get_record().faults.at(0).necessary_breakers.at(0);
     AreaHarness::Host& host = harness.get_host(get_terminal(harness.plan, breaker).substation);
-    SubstationSnapshot snapshot =
-        dynamic_cast<Substation&>(*host.process).make_snapshot(host.source->take_measurements());
+    SubstationSnapshot snapshot = dynamic_cast<Substation&>(*host.process).make_snapshot();
     snapshot.records.resize(passes_records ? snapshot.records.size() : 0);
     harness.kill_node(host.id);
     harness.start_node(host.id, decode_snapshot(encode_snapshot(snapshot)));
@@ -215,8 +214,7 @@ TEST(OrderlyExit, MasterLogsItsCoverageSinceThePeriodicEntry) {
 TEST(SnapshotTest, ReplacedWitnessNeedsNoProofOfTheEpochAndRaisesNoAlarm) {
   AreaHarness harness("");
   AreaHarness::Host& host = harness.get_host(harness.area.witnesses.front());
-  const SubstationSnapshot snapshot =
-      dynamic_cast<Substation&>(*host.process).make_snapshot(host.source->take_measurements());
+  const SubstationSnapshot snapshot = dynamic_cast<Substation&>(*host.process).make_snapshot();
   harness.kill_node(host.id);
   harness.start_node(host.id, snapshot);
   SubstationStatus status;
@@ -243,17 +241,16 @@ TEST(SnapshotTest, ReplacementWaitsForTheRefusalOfAFaultThatNoMasterReceived) {
 }
 
 TEST(SnapshotTest, SnapshotOfAnotherLengthOrVersionIsRejected) {
-  const SnapshotParts original = encode_snapshot({.measurements = {{Tick{5ms}, {1, 2}}}});
-  EXPECT_EQ(decode_snapshot(original).value().measurements.at(0).tick, Tick{5ms});
-  EXPECT_EQ(decode_snapshot(original).value().measurements.at(0).readings, std::vector<std::uint8_t>({1, 2}));
-  const std::vector<void (*)(SnapshotParts&)> defects{
-      [](SnapshotParts& parts) { parts.front().pop_back(); }, [](SnapshotParts& parts) { parts.front().push_back(0); },
-      [](SnapshotParts& parts) { parts.front().front() = 1; }, [](SnapshotParts& parts) { parts.pop_back(); },
-      [](SnapshotParts& parts) { parts.clear(); }};
+  using Bytes = std::vector<std::uint8_t>;
+  const Bytes original = encode_snapshot({.last_tick = Tick{5ms}});
+  EXPECT_EQ(decode_snapshot(original).value().last_tick, Tick{5ms});
+  const std::vector<void (*)(Bytes&)> defects{
+      [](Bytes& bytes) { bytes.pop_back(); }, [](Bytes& bytes) { bytes.push_back(0); },
+      [](Bytes& bytes) { bytes.front() = 1; }, [](Bytes& bytes) { bytes.clear(); }};
   for (const auto& apply_defect : defects) {
-    SnapshotParts parts = original;
-    apply_defect(parts);
-    EXPECT_FALSE(decode_snapshot(parts));
+    Bytes bytes = original;
+    apply_defect(bytes);
+    EXPECT_FALSE(decode_snapshot(bytes));
   }
 }
 

@@ -105,10 +105,18 @@ void AreaHarness::start_node(NodeId node, const std::optional<SubstationSnapshot
     host.log = make_deterministic_log_service(host.master_config, host.disk, incarnation);
     host.process = std::make_unique<Master>(host.master_config, host.keys, host, *host.log, host.read_clock());
   } else {
+    auto state = std::make_unique<MeasurementState>(host.substation_config);
+    // The predecessor's measurements stand for those that a replacement records.
+    if (snapshot && snapshot->layout == get_layout(host.substation_config)) {
+      const std::vector<PackedMeasurement> measurements = host.source->take_measurements();
+      for (const PackedMeasurement& packed : state->begin_warm_up(*snapshot, measurements)) {
+        state->warm_up(packed);
+      }
+    }
     host.source.emplace(host, host.substation_config);
     host.log = make_deterministic_log_service(host.substation_config, host.disk, incarnation);
     auto substation = std::make_unique<Substation>(host.substation_config, host.keys, host, *host.log, *host.source,
-                                                   host, host.read_clock());
+                                                   host, host.read_clock(), std::move(state));
     if (snapshot) {
       substation->restore_snapshot(*snapshot);
     } else {
@@ -125,7 +133,7 @@ void AreaHarness::replace_node(NodeId node) {
     while (!substation->is_replaceable()) {
       run_for(1ms);
     }
-    snapshot = decode_snapshot(encode_snapshot(substation->make_snapshot(get_host(node).source->take_measurements())));
+    snapshot = decode_snapshot(encode_snapshot(substation->make_snapshot()));
     substation->get_recorder().flush_entries();
     get_host(node).log->flush_entries();
   } else if (submit_order(node, {.action = OrderAction::handover, .target = to_underlying(node)}) ==

@@ -415,10 +415,8 @@ TEST_F(GoosePositionTest, ReplacementHasEachValidInputUntilItsExpiryOrItsNextMes
     source = {make_test_station(),
               {{.terminal = "line", .gocb_ref = "bay", .entry_index = entry_index}},
               std::make_shared<ConstantSource>()};
-    Measurement earlier_measurement = *source.read_measurement(now);
+    source.read_measurement(now);
     source.restore_snapshot(states);
-    source.add_restored_inputs(earlier_measurement, now);
-    EXPECT_EQ(earlier_measurement.terminals[0].has_position, source.read_measurement(now)->terminals[0].has_position);
   };
   subscribe_with_defaults();
   EXPECT_TRUE(receive_position({.st_num = 1}, kOff));

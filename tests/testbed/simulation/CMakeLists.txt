@@ -1,4 +1,4 @@
-wabp_add_tests(simulation LONG wabp_campaign wabp_history)
+wabp_add_tests(simulation LONG wabp_campaign wabp_history wabp_plan_assessment)
 add_test(NAME simulation.MutantsMatchTheSource COMMAND ${PROJECT_SOURCE_DIR}/tools/mutation_check.py --dry-run)
 
 # With WABP_FAILURE_SCOPE=none, exactly the tests that have a kill, restart or pause fail.

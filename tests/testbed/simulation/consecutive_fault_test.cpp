@@ -13,10 +13,10 @@ using testing::IsEmpty;
 /// Faults of the example grid with a ring bus, whose zones wait for main protection.
 class ConsecutiveFaults : public testing::Test {
  protected:
-  void simulate_events(const std::string& events, int delay_ms = 100) {
+  void simulate_events(const std::string& events, int delay_ms = 100, int seed = 1) {
     const Scenario scenario = parse_scenario(
-        fmt::format("seed = 1\nduration_ms = 1200\ngrid.case = '{}'\nprotection.trip_delay_ms = {}\nevent = [{}]",
-                    get_station_example_path("ring").string(), delay_ms, events),
+        fmt::format("seed = {}\nduration_ms = 1200\ngrid.case = '{}'\nprotection.trip_delay_ms = {}\nevent = [{}]",
+                    seed, get_station_example_path("ring").string(), delay_ms, events),
         "consecutive.toml");
     run.record = simulate_scenario(scenario, make_plan(scenario)).record;
     run.report = check_run(run.record);
@@ -81,14 +81,21 @@ TEST_F(ConsecutiveFaults, FaultInASinglePoleDeadTimeHasItsOwnDelayAndRow) {
 
 TEST_F(ConsecutiveFaults, MastersThatLoseDifferentFramesGiveTheSecondFaultOneWindow) {
   for (const int pause_ms : {10, 20, 30, 40}) {
-    simulate_events(format_dead_time_faults(pause_ms, "") +
-                    "{at_ms = 250, action = 'impair', target = 'substations', peer = 'holder', loss_percent = 30},"
-                    "{at_ms = 330, action = 'cut', target = 'substations', peer = 'standby', duration_ms = 70},"
-                    "{at_ms = 400, action = 'cut', target = 'holder', peer = 'standby', duration_ms = 200}");
-    const std::vector<DecisionEntry> decisions = read_entries<DecisionEntry>();
-    ASSERT_EQ(decisions.size(), 2) << pause_ms;
-    EXPECT_NE(decisions[0].evidence.tick, decisions[1].evidence.tick) << pause_ms;
-    EXPECT_EQ(decisions[0].decision, decisions[1].decision) << pause_ms;
+    // The losses are random, and at some seeds leave both masters the same first tick.
+    bool has_different_evidence = false;
+    for (int seed = 1; seed <= 5 && !has_different_evidence; ++seed) {
+      simulate_events(
+          format_dead_time_faults(pause_ms, "") +
+              "{at_ms = 250, action = 'impair', target = 'substations', peer = 'holder', loss_percent = 30},"
+              "{at_ms = 330, action = 'cut', target = 'substations', peer = 'standby', duration_ms = 70},"
+              "{at_ms = 400, action = 'cut', target = 'holder', peer = 'standby', duration_ms = 200}",
+          100, seed);
+      const std::vector<DecisionEntry> decisions = read_entries<DecisionEntry>();
+      ASSERT_EQ(decisions.size(), 2) << pause_ms;
+      EXPECT_EQ(decisions[0].decision, decisions[1].decision) << pause_ms;
+      has_different_evidence = decisions[0].evidence.tick != decisions[1].evidence.tick;
+    }
+    EXPECT_TRUE(has_different_evidence) << pause_ms;
   }
 }
 

@@ -195,7 +195,7 @@ relative_to = "main"
   expect_known_alignment_refusal("fault beside a failed VT", run);
 }
 
-TEST(KnownMisses, FaultIsRefusedOnARadialLineWithAnOpenEnd) {
+TEST(PassiveEnd, ShortFaultOnARadialLineWithAnOpenEndTrips) {
   const std::string scenario = R"(
 seed = 77193
 duration_ms = 1800
@@ -224,7 +224,7 @@ target = "terminal:main"
 duration_ms = 1000
 )";
   EXPECT_EQ(simulate_checked_scenario(scenario).count_outcomes(FaultOutcome::on_time), 1);
-  expect_known_alignment_refusal("fault with an open end", simulate_checked_scenario(scenario + open_end_event));
+  EXPECT_EQ(simulate_checked_scenario(scenario + open_end_event).count_outcomes(FaultOutcome::on_time), 1);
 }
 
 }  // namespace

@@ -2,7 +2,9 @@
 
 #include <fmt/core.h>
 #include <algorithm>
+#include <cmath>
 
+#include "common/core/link_rate.hpp"
 #include "planning/planner/assessment/ct_class_check.hpp"
 #include "planning/planner/assessment/link_advice.hpp"
 #include "planning/planner/partition/lower_bound.hpp"
@@ -43,6 +45,17 @@ void add_override_warnings(const Plan& plan, std::vector<std::string>& warnings)
   }
 }
 
+void add_access_link_warnings(const Plan& plan, std::vector<std::string>& warnings) {
+  for (const PlanNode& node : plan.nodes) {
+    const std::size_t terminal_count = node.is_master ? 0 : plan.substation_terminals[node.substation].size();
+    if (terminal_count > kMaxTerminalsOnMinLink) {
+      warnings.push_back(fmt::format("{} has {} terminals, so its access link needs {} Mbit/s instead of {}", node.name,
+                                     terminal_count, std::ceil(get_required_link_mbit_s(terminal_count)),
+                                     kMinSubstationLinkMbitS));
+    }
+  }
+}
+
 }  // namespace
 
 PlanAssessment assess_plan(const Plan& plan) {
@@ -53,6 +66,7 @@ PlanAssessment assess_plan(const Plan& plan) {
                             .unknown_class_cts = list_unknown_class_cts(plan),
                             .zones = predict_latencies(plan, cuts)};
   add_override_warnings(plan, assessment.warnings);
+  add_access_link_warnings(plan, assessment.warnings);
   assessment.advice = make_advice(plan, assessment.violations);
   assessment.late_zone_count = std::ranges::count_if(assessment.zones, [&](const ZonePrediction& zone) {
     return zone.get_worst_latency_ms() > to_milliseconds(plan.areas[zone.area].timing.command_deadline);

@@ -282,12 +282,4 @@ void GoosePositionSource::restore_snapshot(std::span<const InputState> states) {
   }
 }
 
-void GoosePositionSource::add_restored_inputs(Measurement& measurement, Timestamp now) const {
-  for (const Subscription& subscription : subscriptions_) {
-    if (subscription.restored && measurement.tick < subscription.first_received_at) {
-      write_input(subscription, subscription.find_value(measurement.tick, now), measurement);
-    }
-  }
-}
-
 }  // namespace wabp

@@ -30,8 +30,6 @@ class GoosePositionSource final : public MeasurementSource, public FrameHandler 
   std::vector<InputState> make_snapshot() const;
   /// Each input takes its value from `states` until its own first message, which may be a minute away.
   void restore_snapshot(std::span<const InputState> states);
-  /// Adds the values of restore_snapshot() to a `measurement` that was read before that call.
-  void add_restored_inputs(Measurement& measurement, Timestamp now) const;
 
  private:
   struct ValueChange {
