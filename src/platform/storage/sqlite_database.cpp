@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <mutex>
 
+#include "platform/storage/wal_index_guard.hpp"
 #include "protocol/replication/log_store.hpp"
 
 namespace wabp {
@@ -26,6 +27,9 @@ bool is_environment_error(int extended_code) {
 }
 
 void check_result(sqlite3* database, int result) {
+  if (has_lost_wal_index()) {
+    throw StoreError("log.sqlite-shm was truncated while it was in use");
+  }
   if (result == SQLITE_OK || result == SQLITE_ROW || result == SQLITE_DONE) {
     return;
   }
@@ -100,6 +104,7 @@ SqliteDatabase::SqliteDatabase(const std::filesystem::path& file, AccessMode mod
 }
 
 void SqliteDatabase::open_handle(const std::filesystem::path& file, std::string_view query) {
+  guard_wal_indexes();
   sqlite3* handle = nullptr;
   const int result =
       sqlite3_open_v2(make_uri(file, query).c_str(), &handle,

@@ -8,6 +8,7 @@
 #include "platform/storage/integrity_check.hpp"
 #include "platform/storage/log_summary.hpp"
 #include "platform/storage/wal_check.hpp"
+#include "platform/storage/wal_index_guard.hpp"
 #include "protocol/replication/log_appender.hpp"
 #include "protocol/replication/log_contents.hpp"
 
@@ -17,6 +18,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr Duration kMaxProbeInterval = 10min;
+/// Damage to a commit differs from a torn write only once another follows it; see check_write_ahead_log().
+constexpr Duration kEmptyCommitDelay = 1500ms;
 /// Delays a commit by about 0.1 s at most.
 constexpr std::uint64_t kMigratedRecordsPerCommit = 2000;
 
@@ -123,6 +126,8 @@ struct SqliteLogStore::Connection {
   std::optional<SqliteStatement> select_last_records;
   /// Including the uncommitted records.
   std::uint64_t record_count = 0;
+  bool has_uncommitted_record = false;
+  Timestamp empty_commit_at = kNever;
   std::optional<LogSummary> summary;
   std::optional<IntegrityCheck> integrity_check;
 };
@@ -218,11 +223,11 @@ void SqliteLogStore::close_writable_log() {
   }
   connection_->integrity_check.reset();
   const LogFileVersions versions = locate_files();
-  if (versions.identities != versions_.identities) {
+  if (versions.identities != versions_.identities && !has_lost_wal_index()) {
     restore_unlinked_log();
   }
   // The files differ from `versions_` after a failed commit, and after a write by another process.
-  connection_->database.set_checkpoint_on_close(versions == versions_ && !is_marked_corrupt_);
+  connection_->database.set_checkpoint_on_close(versions == versions_ && !is_marked_corrupt_ && !has_lost_wal_index());
   connection_.reset();
   access_->writer_versions.reset();
 }
@@ -415,7 +420,11 @@ std::vector<IndexRow> SqliteLogStore::find_entry_rows(IndexKey key, std::uint64_
                            entry_hash);
 }
 
-bool SqliteLogStore::is_migrating() { return connection_->summary->get_end().entry_count != connection_->record_count; }
+bool SqliteLogStore::needs_commit(Timestamp now) { return is_migrating() || now >= connection_->empty_commit_at; }
+
+bool SqliteLogStore::is_migrating() const {
+  return connection_->summary->get_end().entry_count != connection_->record_count;
+}
 
 LogSummary* SqliteLogStore::find_summary() {
   return is_migrating() || connection_->record_count == 0 ? nullptr : &*connection_->summary;
@@ -443,6 +452,7 @@ void SqliteLogStore::append_record(const LogRecord& record) {
     connection_->summary->add_record(record, *this);
   }
   connection_->record_count = record.position.entry_count;
+  connection_->has_uncommitted_record = true;
 }
 
 void SqliteLogStore::migrate_records() {
@@ -462,7 +472,9 @@ void SqliteLogStore::migrate_records() {
   }
 }
 
-void SqliteLogStore::start_commit(const LogState& state, Timestamp /*now*/) {
+void SqliteLogStore::start_commit(const LogState& state, Timestamp now) {
+  connection_->empty_commit_at =
+      std::exchange(connection_->has_uncommitted_record, false) ? now + kEmptyCommitDelay : kNever;
   migrate_records();
   connection_->replace_state.execute_update(encode_state_blob(state, connection_->summary->flush_rows()));
   connection_->database.execute_sql("COMMIT");

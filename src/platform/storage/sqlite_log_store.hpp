@@ -31,7 +31,7 @@ class SqliteLogStore : public LogStore {
   std::vector<IndexRow> find_rows(IndexKey key) final;
   std::vector<IndexRow> find_entry_rows(IndexKey key, std::uint64_t entry_hash) final;
   std::optional<std::vector<std::uint64_t>> find_latest_order_sequences() final;
-  bool is_migrating() final;
+  bool needs_commit(Timestamp now) final;
   void begin_transaction() final;
   void append_record(const LogRecord& record) final;
   void start_commit(const LogState& state, Timestamp now) final;
@@ -69,6 +69,7 @@ class SqliteLogStore : public LogStore {
   /// Sets `data_directory_` to the directory's current path, and returns the versions of the files there.
   LogFileVersions locate_files();
   LogFileVersions check_file_identities();
+  bool is_migrating() const;
   /// Adds a bounded number of records to the summary.
   void migrate_records();
   void salvage_entries(LogState& state);

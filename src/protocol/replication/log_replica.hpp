@@ -28,8 +28,8 @@ class LogReplica {
   /// commit is durable.
   void run_background_work(Timestamp now);
 
-  bool has_uncommitted_changes() const {
-    return is_state_changed_ || !received_batches_.empty() || store_.is_migrating();
+  bool has_uncommitted_changes(Timestamp now) const {
+    return is_state_changed_ || !received_batches_.empty() || store_.needs_commit(now);
   }
 
   /// Starts one commit of `local_entries` and the received batches.

@@ -77,8 +77,8 @@ class LogStore {
   }
   /// Returns the sequence of the latest order of each OrderSeries, or nullopt if the store has no index of them.
   virtual std::optional<std::vector<std::uint64_t>> find_latest_order_sequences() { return std::nullopt; }
-  /// True while each commit also indexes some of the records that an earlier release wrote.
-  virtual bool is_migrating() { return false; }
+  /// True if the store has work for a commit, even one without records.
+  virtual bool needs_commit(Timestamp /*now*/) { return false; }
 
   virtual void begin_transaction() = 0;
   virtual void append_record(const LogRecord& record) = 0;

@@ -74,7 +74,7 @@ Timestamp LogWorker::advance_replica(Timestamp now) {
     if (replica_->has_recovered_audit()) {
       channel_.previous_coverage_end = previous_coverage_end_;
     }
-    if (!has_local_entries() && !replica_->has_uncommitted_changes()) {
+    if (!has_local_entries() && !replica_->has_uncommitted_changes(now)) {
       channel_.operation_number = 0;
       return replica_->get_next_deadline(now);
     }

@@ -192,6 +192,21 @@ TEST_F(LogDamage, DamagedLastCommitIsNoticed) {
                                           testing::Each(testing::Ge(entry_count_before_last_commit))));
 }
 
+TEST_F(LogDamage, DamageToTheLastEntriesOfAnIdleLogIsNoticed) {
+  start_master();
+  const std::size_t offset = read_image().at("log.sqlite-wal").size() + 20;
+  commit_entries();
+  ConfirmationRecorder recorder;
+  for (Timestamp now{1h}; now < Timestamp{1h + 2s}; now += 10ms) {
+    service->on_timer(now, recorder);
+  }
+  LogImage image = read_image();
+  stop_master();
+  image["log.sqlite-wal"].at(offset) ^= 1;
+  image.erase("log.sqlite-shm");
+  EXPECT_THAT(find_lost_entries(image), testing::IsEmpty());
+}
+
 TEST_F(LogDamage, FlippedBitInTheWalLosesNoEntryOfAnySizeAndKeepsTheFiles) {
   ASSERT_GT(encode_entry(make_large_decision(0)).size(), 4096);
   crash_image.erase("log.sqlite-shm");

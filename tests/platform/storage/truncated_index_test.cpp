@@ -1,7 +1,6 @@
 #include <sys/wait.h>
 
 #include "platform/storage/threaded_log_fixture.hpp"
-#include "support/expected_failure.hpp"
 
 namespace wabp {
 namespace {
@@ -28,9 +27,8 @@ class TruncatedFile : public ThreadedLog {
 
 TEST_F(TruncatedFile, EndsNoRunningNode) {
   EXPECT_EQ(run_with_truncation("log.sqlite-wal"), 0);
-  const int wait_status = run_with_truncation("log.sqlite-shm");
-  EXPECT_THAT(wait_status, has_known_bug("truncating log.sqlite-shm ends a running node", 0,
-                                         testing::Truly(testing::KilledBySignal(SIGBUS))));
+  EXPECT_EQ(run_with_truncation("log.sqlite-shm"), 0);
+  EXPECT_EQ(read_log(get_directory(kPrimary)).entries.size(), 2);
 }
 
 }  // namespace
