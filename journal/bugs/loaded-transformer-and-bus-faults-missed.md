@@ -25,6 +25,9 @@
 | 500 pulses before, during and at the onset of external faults: healthy trips | | 0 |
 | 1,350 transient cases (seed 98001): tripped; withheld; healthy trips; median to the signal | 993; 2; 0; 13.7 ms | The same |
 
+**Heavily loaded transformers.** The full sweep still refused 5 of 1,080 transformer faults, all from phasors and at a load that drops over 0.2 pu. The tracker allows for twice the planned impedance,
+so the positive sequence of the fault's first tick fitted another impedance and a ratio 20% off, which then stayed. A fit now counts at once only if the differential is balanced, as a tap's is.
+
 **Small transformers.** A three-phase fault of a unit of a few MVA takes under 2.3 pu, and leaves the strong side's voltage normal. That fits the switching of an unlisted load of 200 MVA, so the error bound was 1.1 times the fault's own current.
 Such plant in a transformer's zone is now limited to 0.25 pu over its impedance, about twice its rating. Units of over about 100 MVA are unchanged.
 
@@ -36,4 +39,4 @@ Such plant in a transformer's zone is now limited to 0.25 pu over its impedance,
   Exempting a CT within its rating does not help, since the load's change exceeds the rated peak. The doubt ends after 25 ms, which is past the command's deadline.
 - From waveforms, a fault of a 2 or 4 MVA transformer whose terminals carry under about 0.5 pu can stay under the bound for inrush, which its DC offset raises. `BoltedFault.OfATransformerOfTwoMvaTripsFromWaveforms` is expected to fail.
 
-**Tests.** `BoltedFault.{OfALoadedStepUpTransformerTrips, OfALoadedBusTrips, OfATransformerOfAFewMvaTrips}`.
+**Tests.** `BoltedFault.{OfALoadedStepUpTransformerTrips, OfAnOverloadedTransformerTrips, OfALoadedBusTrips, OfATransformerOfAFewMvaTrips}`.

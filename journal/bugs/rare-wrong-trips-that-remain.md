@@ -2,11 +2,8 @@
 
 **Found by** the project's own campaigns and runs, up to release 0.7.0.
 
-**Open.**
-
-| Symptom | Cause | Test (expected failure) |
-|---|---|---|
-| One trip signal is lost or delayed beyond the substation, and the failure stage of its sound breaker trips | The signal is not repeated before the timeout, and the currents equal those of a stuck breaker | `area.LostTripSignal.TripsNoBreakerFailureStageOfASoundBreaker` |
+**No bug: a lost trip signal.** Only the test's driver sent each signal once. `GooseTripDriver` repeats it after 2, 6, 14 and 30 ms, and `area.LostTripSignal.TripsNoBreakerFailureStageOfASoundBreaker` now loses up to four frames.
+A breaker that no frame reaches has the currents of a stuck one, and its failure stage is the only way left to clear the fault.
 
 **Not reproduced,** and so without a test:
 

@@ -36,6 +36,8 @@ enum class Conduction : std::uint8_t {
   resumed_after_load,
   /// It has recently begun again, after the breaker interrupted the current of a fault in front of it.
   resumed_after_fault,
+  /// It has begun again after wabp's trip. Only that sets TerminalFlag::breaker_closed, as the position reads open.
+  resumed_while_open,
 };
 
 /// A terminal's relation to the switchgear at its end of a line or transformer.

@@ -22,6 +22,8 @@ constexpr Duration kRefusalScanInterval = 2ms;
 constexpr std::uint32_t kZoneScanStride = 8;
 /// A longer outage of a substation is a gap in the history, and local relays have cleared any fault by its end.
 constexpr Duration kMaxRestartDuration = 1s;
+/// No breaker interrupts a fault sooner.
+constexpr Duration kMinHiddenFaultDuration = 20ms;
 /// The lowest CurrentThresholds::detector.
 constexpr std::int64_t kMinBreakerCurrent = kCurrentUnitsPerPu / 20;
 
@@ -477,12 +479,19 @@ void DecisionEngine::add_unobservable_candidates(const Refusal& cause, Tick last
   for (const NodeId substation : cause.substations) {
     for (const std::uint32_t zone_index : substation_zones_[to_underlying(substation)]) {
       Zone& zone = zones_[zone_index];
-      if (is_unobservable(zone, now)) {
-        const Window window{zone.config.id, 1, cause.window.start};
-        zone.tracker.add_candidate({window, cause.reason, get_substations(zone.config.terminals)}, last_tick,
-                                   cause.window.start);
-        track_candidate(zone_index);
+      const Refusal refusal{
+          {zone.config.id, 1, cause.window.start}, cause.reason, get_substations(zone.config.terminals)};
+      Tick unmeasured_tick = last_tick;
+      for (const std::uint32_t index : zone.terminal_indexes) {
+        unmeasured_tick = std::min(unmeasured_tick, store_.get_last_unmeasured_tick(index));
       }
+      if (is_unobservable(zone, now)) {
+        zone.tracker.add_candidate(refusal, last_tick, cause.window.start);
+      } else if (unmeasured_tick >= cause.window.start + kMinHiddenFaultDuration) {
+        // Other relays may have cleared a fault before the readings returned.
+        zone.tracker.add_hidden_candidate(refusal, unmeasured_tick, cause.window.start);
+      }
+      track_candidate(zone_index);
     }
   }
 }

@@ -38,6 +38,9 @@ bool RecordStore::add_record(std::uint32_t index, Tick tick, const TerminalRecor
   std::construct_at(&slots_[get_slot_index(index, tick)].record, record);
   Terminal& terminal = terminals_[index];
   terminal.newest_tick = std::max(terminal.newest_tick, tick);
+  if (record.is_unmeasured()) {
+    terminal.last_unmeasured_tick = std::max(terminal.last_unmeasured_tick, tick);
+  }
   if (!is_forwarded) {
     terminal.last_received_at = received_at;
     terminal.is_degraded = record.is_degraded();
@@ -66,7 +69,7 @@ void RecordStore::discard_records_after(Tick limit) {
     if (terminals_[index].newest_tick <= limit) {
       continue;
     }
-    terminals_[index].newest_tick = {};
+    terminals_[index].newest_tick = terminals_[index].last_unmeasured_tick = {};
     std::ranges::fill(std::span(headers_).subspan(index * kTickCount, kTickCount), Header{});
   }
 }

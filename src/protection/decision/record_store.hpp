@@ -52,6 +52,8 @@ class RecordStore {
   bool is_silent(std::uint32_t index, Timestamp now) const;
   /// Returns whether the terminal's last record had bad quality or a failed instrument.
   bool is_degraded(std::uint32_t index) const { return terminals_[index].is_degraded; }
+  /// Returns the latest tick whose record was TerminalRecord::is_unmeasured().
+  Tick get_last_unmeasured_tick(std::uint32_t index) const { return terminals_[index].last_unmeasured_tick; }
 
  private:
   /// The records of one tick of a zone may arrive this many ticks apart.
@@ -60,6 +62,7 @@ class RecordStore {
   struct Terminal {
     Timestamp last_received_at;
     Tick newest_tick;
+    Tick last_unmeasured_tick;
     bool is_degraded = false;
   };
 

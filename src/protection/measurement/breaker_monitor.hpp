@@ -51,6 +51,7 @@ class BreakerMonitor {
 
   /// Returns whether the position is closed, or a pole that had interrupted conducts again.
   bool is_closed() const { return is_position_closed_ || conducts_while_open_; }
+  bool conducts_while_open() const { return conducts_while_open_; }
   /// Returns whether the breaker has been closed for longer than the phasor filter's length.
   bool is_steadily_closed(Tick tick) const { return is_closed() && tick >= steady_from_; }
   /// Returns whether every pole has also carried current for that long, so that the element has the bus's voltage.

@@ -46,6 +46,15 @@ OmittedBreakers omit_unselected(std::span<const std::size_t> listed_bays, const 
   return omitted;
 }
 
+/// Sets the current of `bay` to what the other bays leave for it while no busbar is faulted.
+void balance_bay(const BusbarLayout& layout, std::size_t bay, BayCurrents& currents) {
+  for (std::size_t other = 0; other < layout.bays.size(); ++other) {
+    if (other != bay && !layout.bays[other].coupled_busbar) {
+      std::ranges::transform(currents[bay], currents[other], currents[bay].begin(), subtract_phasors);
+    }
+  }
+}
+
 }  // namespace
 
 BusbarMonitor::BusbarMonitor(const SubstationConfig& config, std::size_t main_index) : bus_indices_{main_index} {
@@ -173,9 +182,18 @@ void BusbarMonitor::swap_foreign_records(std::size_t busbar, std::span<TerminalR
   }
 }
 
+void BusbarMonitor::store_readings(std::size_t bay_index, std::array<const CoreMeasurement*, 2> cores) {
+  for (std::size_t core = 0; core < cores.size(); ++core) {
+    const auto [a, b, c] = cores[core]->increment;
+    currents_[bay_index][core] = cores[core]->is_valid ? cores[core]->current : ThreePhase{};
+    increments_[bay_index][core] = cores[core]->is_valid ? ThreePhase{a, b, c} : ThreePhase{};
+  }
+}
+
 void BusbarMonitor::read_currents(const Measurement& measurement, std::span<const TerminalRecord> records) {
   are_cts_linear_ = true;
-  has_unmeasured_coupler_ = false;
+  has_unknown_current_ = false;
+  std::optional<std::size_t> unmeasured_bay;
   for (std::size_t index = 0; index < bays_.size(); ++index) {
     const TerminalRecord& record = records[bays_[index].terminal_index];
     linearities_[index] = assess_linearity(record);
@@ -186,15 +204,17 @@ void BusbarMonitor::read_currents(const Measurement& measurement, std::span<cons
       const CoreMeasurement& second = first.second_core && first.second_core->is_valid ? *first.second_core : first;
       if (layout_.bays[index].coupled_busbar && first.is_breaker_closed && !(first.second_core && second.is_valid)) {
         last_unverified_coupler_tick_ = measurement.tick;
-        has_unmeasured_coupler_ |= !second.is_valid;
+        has_unknown_current_ |= !second.is_valid;
+      } else if (first.is_breaker_closed && !second.is_valid) {
+        has_unknown_current_ |= std::exchange(unmeasured_bay, index).has_value();
       }
-      const std::array cores{first.is_valid ? &static_cast<const CoreMeasurement&>(first) : &second, &second};
-      for (std::size_t core = 0; core < cores.size(); ++core) {
-        const auto [a, b, c] = cores[core]->increment;
-        currents_[index][core] = second.is_valid ? cores[core]->current : ThreePhase{};
-        increments_[index][core] = second.is_valid ? ThreePhase{a, b, c} : ThreePhase{};
-      }
+      store_readings(index, {first.is_valid ? &static_cast<const CoreMeasurement&>(first) : &second, &second});
     }
+  }
+  // The bus zone then trips nothing, but a breaker failure still needs the positions confirmed.
+  if (unmeasured_bay) {
+    balance_bay(layout_, *unmeasured_bay, currents_);
+    balance_bay(layout_, *unmeasured_bay, increments_);
   }
 }
 
@@ -295,9 +315,9 @@ bool BusbarMonitor::lacks_positions(ZoneId zone) const {
   for (std::size_t index = 0; unknown_bays_.any() && index < bays_.size(); ++index) {
     may_have_unknown_tie |= unknown_bays_[index] && read_connections_[index].count() > 1;
   }
-  const bool lacks_coupler_current =
-      has_unmeasured_coupler_ || (zone == bus_zone_id_ && has_unverified_coupler(recent_references_));
-  return (may_have_unknown_tie || has_too_few_positions(unknown_bays_) || lacks_coupler_current) &&
+  const bool lacks_currents =
+      has_unknown_current_ || (zone == bus_zone_id_ && has_unverified_coupler(recent_references_));
+  return (may_have_unknown_tie || has_too_few_positions(unknown_bays_) || lacks_currents) &&
          std::ranges::count(zone_ids_, zone) > 0;
 }
 

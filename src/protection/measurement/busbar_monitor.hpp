@@ -36,7 +36,7 @@ class BusbarMonitor {
   /// doubt; otherwise Tick::max().
   Tick get_mismatch_start() const { return std::min(mismatch_start_, unreported_switching_start_); }
   /// Returns whether `zone` may not trip for lack of proven positions: those of two bays are unknown, or one that may
-  /// tie two busbars, or the CT of a closed coupler cannot confirm them.
+  /// tie two busbars, or the CTs cannot confirm them.
   bool lacks_positions(ZoneId zone) const;
 
   /// See StationMonitor::list_suspect_bays().
@@ -90,6 +90,7 @@ class BusbarMonitor {
   void add_bay(const SubstationConfig& config, std::size_t terminal_index);
   void add_zones(const SubstationConfig& config);
   void read_selectors(Tick tick, std::size_t bay_index, TerminalMeasurement& reading);
+  void store_readings(std::size_t bay_index, std::array<const CoreMeasurement*, 2> cores);
   void read_currents(const Measurement& measurement, std::span<const TerminalRecord> records);
   void update_couplers(Tick tick, std::span<const TerminalRecord> records);
   void compare_voltages(const Measurement& measurement);
@@ -130,8 +131,8 @@ class BusbarMonitor {
   BaySet settled_couplers_;
   /// The last tick at which a coupler did not read open, and its CT had one core or no valid one.
   Tick last_unverified_coupler_tick_;
-  /// The latest tick had such a CT without a valid core.
-  bool has_unmeasured_coupler_ = false;
+  /// At the latest tick, the CT of a closed coupler or those of two closed bays had no valid core.
+  bool has_unknown_current_ = false;
   std::array<BusbarSet, kMaxBusbars> separate_busbars_{};
   /// The latest of a balanced zone, for a bus fault.
   References recent_references_;

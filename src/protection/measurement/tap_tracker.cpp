@@ -213,10 +213,13 @@ bool TapTracker::update_factor(const WindingPhasors& first, const WindingPhasors
   const auto fits_better = [&](Phasor factor, Phasor other) {
     return compute_mismatch(other) > std::max(2 * compute_mismatch(factor), tolerance_pu);
   };
-  const bool is_explained = compute_mismatch(measured_factor) <= tolerance_pu;
-  unexplained_tick_count_ = is_explained ? 0 : std::min(unexplained_tick_count_, kTransientTickCount) + 1;
   const double unbalance_pu = get_magnitude(factor_ * first.negative_current + second.negative_current);
-  if (fits_better(measured_factor, factor_) && unbalance_pu < kMaxTapUnbalanceRatio * compute_mismatch(factor_)) {
+  const bool is_balanced = unbalance_pu < kMaxTapUnbalanceRatio * compute_mismatch(factor_);
+  // Under a heavy load, the positive sequence of a fault's first tick fits another impedance and ratio.
+  const bool is_explained =
+      compute_mismatch(measured_factor) <= tolerance_pu && (is_balanced || compute_mismatch(factor_) <= tolerance_pu);
+  unexplained_tick_count_ = is_explained ? 0 : std::min(unexplained_tick_count_, kTransientTickCount) + 1;
+  if (fits_better(measured_factor, factor_) && is_balanced) {
     factor_ = voltage_factor_ = measured_factor;
   } else if (fits_better(factor_, measured_factor)) {
     voltage_factor_ = factor_;

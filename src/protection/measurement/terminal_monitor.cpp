@@ -394,6 +394,9 @@ void TerminalMonitor::update_end_state(const TerminalInput& input, bool is_picke
     }
   }
   record.end.voltage_change = encode_voltage_change(voltage_change_pu);
+  if (breaker_.conducts_while_open() && conduction >= Conduction::resumed) {
+    conduction = Conduction::resumed_while_open;
+  }
   record.set_conduction(record.direction == Direction::open ? Conduction::steady : conduction);
 }
 

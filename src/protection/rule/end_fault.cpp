@@ -109,6 +109,11 @@ bool may_breaker_be_open(const ZoneSettings& settings, ZoneRecords records, cons
   if (record.direction == Direction::open || record.has_flag(TerminalFlag::tripped)) {
     return false;
   }
+  if (record.get_conduction() == Conduction::resumed_while_open) {
+    return std::ranges::any_of(records, [&](const TerminalRecord* other) {
+      return other != &record && reads_closed(other) && !has_lost_voltage(*other, record);
+    });
+  }
   // Without a trip delay, the zone's own fault has already tripped it, so there is no restrike to trip.
   if (record.get_conduction() == Conduction::resumed_after_fault && get_trip_delay(settings) > 0ms) {
     if (reads_closed(&record)) {

@@ -272,6 +272,8 @@ void EpisodeTracker::on_current_start(const ZoneConfig& zone, Tick previous_tick
   Tick onset = tick > previous_tick + kMaxOnsetGap
                    ? find_onset(zone, tick, summary.get_records(), result)
                    : tick - extrapolate_rise(previous_current, find_largest_sample(samples_), tick - previous_tick);
+  // The checkpoints that date an onset after a gap may hold an earlier fault, which has been interrupted since.
+  onset = std::max(onset, last_interrupted_tick_);
   if (may_have_returned && episode_->may_be_masked && tick <= episode_->last_tick + kMaxMaskingTime) {
     onset = std::min(onset, episode_->onset);
   }

@@ -22,10 +22,8 @@ class AreaHarness {
     Timestamp send_datagram(NodeId destination, ByteSpan datagram, TrafficClass traffic_class) override;
     bool has_second_network(NodeId /*peer*/) const override { return harness.network_count_ > 1; }
     void trip_breaker(TerminalId breaker, Timestamp time) override {
-      if (lost_trip_signal_count > 0) {
-        --lost_trip_signal_count;
-      } else if (!is_trip_output_down) {
-        harness.grid.trip_breaker(breaker, time);
+      if (!is_trip_output_down) {
+        harness.grid.trip_breaker(breaker, time + 2ms * ((1 << lost_trip_frame_count) - 1));
       }
       stalled_until = time + stall_after_trip;
     }
@@ -56,8 +54,8 @@ class AreaHarness {
     std::function<void(Measurement&)> alter_measurement;
     Measurement altered_measurement;
     bool is_trip_output_down = false;
-    /// How many of the next trip signals leave the substation and never reach their breaker.
-    int lost_trip_signal_count = 0;
+    /// How many frames of each trip signal are lost. GooseTripDriver repeats it after 2 ms, and at doubling intervals.
+    int lost_trip_frame_count = 0;
     std::map<TerminalId, bool> lockouts;
     /// How far read_time() advances in each trip signal.
     Duration stall_after_trip{};

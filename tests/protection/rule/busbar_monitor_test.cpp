@@ -36,7 +36,7 @@ class BusbarMonitorTest : public testing::Test {
       for (std::size_t index = 0; index < records.size(); ++index) {
         measurement.terminals[index].current = {currents_pu[index]};
         measurement.terminals[index].increment = {increments_pu[index]};
-        measurement.terminals[index].is_valid = index != 4 || is_coupler_valid;
+        measurement.terminals[index].is_valid = (index != 4 || is_coupler_valid) && !invalid_bays[index];
         measurement.terminals[index].is_breaker_closed = index != 4 || is_coupler_closed;
         if (index != 4 || has_second_coupler_core) {
           measurement.terminals[index].second_core = static_cast<CoreMeasurement>(measurement.terminals[index]);
@@ -76,6 +76,7 @@ class BusbarMonitorTest : public testing::Test {
   Direction direction = Direction::none;
   std::uint8_t nonlinear_phases = 0;
   bool is_fault_proven = true;
+  BaySet invalid_bays;
   bool is_coupler_valid = true;
   bool is_coupler_closed = true;
   bool has_second_coupler_core = true;
@@ -118,6 +119,16 @@ TEST_F(BusbarMonitorTest, RefusesWhileTheCtOfAClosedCouplerHasOneCoreOrNoValidOn
     *condition = is_coupler_closed = true;
     EXPECT_TRUE(is_fault_selected());
   }
+}
+
+TEST_F(BusbarMonitorTest, OtherBaysReplaceTheCurrentOfOneWithoutAValidCore) {
+  invalid_bays = 0b0100;
+  run_ticks(100, kLoads);
+  EXPECT_EQ(monitor.get_mismatch_start(), Tick::max());
+  EXPECT_FALSE(monitor.lacks_positions(ZoneId{}));
+  invalid_bays = 0b0101;
+  run_ticks(100, kLoads);
+  EXPECT_TRUE(monitor.lacks_positions(ZoneId{}));
 }
 
 TEST_F(BusbarMonitorTest, EndFaultOfACouplerThatReadsOpenNeedsALastingVoltageDifference) {

@@ -47,6 +47,10 @@ TEST(BackupDutyCampaign, ClosureOntoABusThatBackupRelaysHaveJustClearedIsNoClear
   EXPECT_THAT(list_small_area_failures(FailureClass::backup_duty, 32010163), testing::IsEmpty());
 }
 
+TEST(ConsecutiveFaultsCampaign, FaultThatBeginsBetweenIdleFramesOfADeadTimeHasItsOwnRow) {
+  EXPECT_THAT(list_small_area_failures(FailureClass::consecutive_faults, 33020036), testing::IsEmpty());
+}
+
 TEST(BackupDutyCampaign, WeakFaultOnAnOpenEndedLineHasARow) {
   const CampaignRun run = execute_campaign_run(
       {.failure_class = FailureClass::backup_duty, .area_sizes = std::array{5, 8}, .one_core_percent = 100}, 850673);
@@ -81,6 +85,15 @@ event = [{at_ms = 100, action = "cut", target = "Ashford"},
           "the dead-station stage takes two overlapping faults at one electrical point for one", testing::IsEmpty(),
           testing::Each(testing::MatchesRegex(
               "P6: [A-Za-z]+ executed dead station Ashford .*, but no fault of that station had lasted for 250 ms"))));
+}
+
+TEST(KnownViolations, DeadStationStageTripsAFarEndWhoseCurrentIsUnderItsCtErrors) {
+  EXPECT_THAT(
+      list_small_area_failures(FailureClass::dead_station, 33030013),
+      has_known_bug("the dead-station stage omits a closed disconnector that passes almost no current",
+                    testing::IsEmpty(),
+                    testing::Each(testing::MatchesRegex(
+                        "P4: .* dead station s0001 .* without breaker s0000 230kV CB[12], which is at a far end.*"))));
 }
 
 TEST(StationsCampaign, StuckBusBreakerBesideASecondBusFaultHasARow) {

@@ -155,6 +155,14 @@ TEST_F(PositionFault, EndFaultWithinACycleOfTheOpeningSparesTheBus) {
   }
 }
 
+TEST_F(PositionFault, EndFaultSoonAfterATripSparesTheLineThatItsFarEndHasReclosed) {
+  simulate_events({"{at_ms = 130, action = 'fault', element_name = 'BEL-CAR', type = 'ag', reclose_after_ms = 330}",
+                   format_switching(250, "BEL-CAR at BEL400", "open")},
+                  "element_name = 'BEL400', end_fault_breaker_name = 'BEL-CAR at BEL400'");
+  EXPECT_EQ(std::ranges::count(record.grid.breaker_operations, TripOrigin::wabp, &BreakerOperation::origin), 2);
+  EXPECT_THAT(violations, IsEmpty());
+}
+
 TEST_F(PositionFault, EndFaultOfALineOutOfServiceIsClearedByTheBreakerFailureStage) {
   simulate_events(
       {format_switching(100, "BEL-CAR at BEL400", "open"), format_switching(100, "BEL-CAR at CAR400", "open")},

@@ -85,11 +85,16 @@ bool CoreMonitor::update_direction(const VoltageMonitor& voltage, const PhaseSam
   const double power = voltage.compute_power(increment);
   // An onset's direction may be that of an earlier event or of a failing VT. The energy since then corrects it.
   energy_ = kEnergyRetention * energy_ + power;
-  const bool was_forward = std::exchange(has_forward_power_, voltage.is_forward(increment, power));
   const std::size_t phase = find_largest_phase(increment);
   const bool has_risen = previous_increment[phase] * (increment[phase] - previous_increment[phase]) > 0;
-  return has_forward_power_ ||
-         (was_forward && has_risen && energy_ < 0 && voltage.is_forward_rise(phase, increment[phase]));
+  // A falling current returns what an event in front has stored in the source's inductance, and the sum has decayed.
+  if (!has_risen && tick_ < forward_rise_end_) {
+    energy_ = std::min(energy_, 0.0);
+  }
+  // Near the current's crest, the voltage is too small for a direction of its own.
+  is_forward_ = voltage.is_forward(increment, power) ||
+                (is_forward_ && has_risen && energy_ < 0 && voltage.is_forward_rise(phase, increment[phase]));
+  return is_forward_;
 }
 
 /// A swing can saturate a CT without any onset.

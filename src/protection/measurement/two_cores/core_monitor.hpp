@@ -115,8 +115,8 @@ class CoreMonitor {
   std::array<double, 3> peaks_pu_{};
   /// A decaying sum of the power that the increments took into the element. It is positive for an event behind.
   double energy_ = 0;
-  /// VoltageMonitor::is_forward() at the latest tick.
-  bool has_forward_power_ = false;
+  /// The latest result of update_direction().
+  bool is_forward_ = false;
   OnsetDetector onsets_;
   Tick tick_;
   Tick external_until_;
