@@ -86,9 +86,9 @@ enum class Verdict : std::uint8_t {
   interrupted,
   /// The command was valid, but the persistence interlock did not confirm the fault before the deadline.
   not_persistent,
-  /// The breaker-failure stage was valid, but an open disconnector separates the substation's breakers from the fault.
+  /// The command was valid, but an open switch separates the substation's breakers from the fault. None was tripped.
   isolated,
-  /// The same, but neither the currents nor the voltages prove whether a disconnector separates them. None was tripped.
+  /// The same, but neither the currents nor the voltages prove whether a disconnector separates them.
   position_unproven,
 };
 BOOST_DESCRIBE_ENUM(Verdict, executed, duplicate, past_deadline, window_closed, stale_epoch, unproven_epoch,

@@ -38,6 +38,8 @@ enum class Conduction : std::uint8_t {
   resumed_after_fault,
   /// It has begun again after wabp's trip. Only that sets TerminalFlag::breaker_closed, as the position reads open.
   resumed_while_open,
+  /// Like `idle_and_closed`, but the breaker has no valid position.
+  idle_without_position,
 };
 
 /// A terminal's relation to the switchgear at its end of a line or transformer.

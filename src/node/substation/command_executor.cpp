@@ -286,7 +286,7 @@ bool CommandExecutor::execute_decision(const ProvenDecision& content, CommandEnt
     return true;
   }
   check_execution(*zone.config, content, entry.evidence, now);
-  entry.verdict = trip_breakers(*zone.config, content, entry.evidence, now, last_timely_time);
+  entry.verdict = trip_breakers(*zone.config, settings, content, entry.evidence, now, last_timely_time);
   ExecutionHistory& history = executions_[zone_index];
   std::shift_right(history.begin(), history.end(), 1);
   history.front() = {window, {station_.config.id, entry.verdict, content.epoch, now}};
@@ -308,8 +308,9 @@ void CommandExecutor::check_execution(const ZoneConfig& zone, const ProvenDecisi
   check_decision(zone, local_part, evidence);
 }
 
-Verdict CommandExecutor::trip_breakers(const ZoneConfig& zone, const ProvenDecision& content, const Evidence& evidence,
-                                       Timestamp now, Timestamp last_timely_time) {
+Verdict CommandExecutor::trip_breakers(const ZoneConfig& zone, const ZoneSettings& settings,
+                                       const ProvenDecision& content, const Evidence& evidence, Timestamp now,
+                                       Timestamp last_timely_time) {
   if (content.is_shadow || order_receiver_.get_orders().is_shadow_mode(zone.id) || is_shadow_stage(zone, evidence)) {
     failure_initiator_.on_shadow_trip(zone, content.decision, evidence);
     return Verdict::shadow;
@@ -317,6 +318,8 @@ Verdict CommandExecutor::trip_breakers(const ZoneConfig& zone, const ProvenDecis
   if (const std::optional<Verdict> verdict = find_far_end_verdict(station_, zone, content.decision, evidence)) {
     return *verdict;
   }
+  const bool is_withheld = station_.end_fault_guard.try_withhold_trip(zone, settings, content.decision, evidence,
+                                                                      station_.interlock.get_last_tick());
   bool has_blocked = false;
   bool has_tripped = false;
   bool has_failed = false;
@@ -329,6 +332,8 @@ Verdict CommandExecutor::trip_breakers(const ZoneConfig& zone, const ProvenDecis
     }
     if (!content.commands_breaker(breaker.terminal) || order_receiver_.is_blocked(zone.id, breaker.terminal)) {
       has_blocked = true;
+    } else if (is_withheld) {
+      station_.lockouts.on_trip(breaker.terminal);
     } else if (is_late()) {
       return Verdict::interrupted;
     } else {
@@ -353,7 +358,7 @@ Verdict CommandExecutor::trip_breakers(const ZoneConfig& zone, const ProvenDecis
     return Verdict::interrupted;
   }
   if (!has_blocked) {
-    return Verdict::executed;
+    return is_withheld ? Verdict::isolated : Verdict::executed;
   }
   return has_tripped ? Verdict::partly_blocked : Verdict::blocked;
 }

@@ -90,8 +90,8 @@ class CommandExecutor {
   bool execute_decision(const ProvenDecision& content, CommandEntry& entry);
   /// Returns Verdict::executed if `content` is valid at `now`.
   Verdict verify_command(const ProvenDecision& content, Timestamp now, Evidence& evidence) const;
-  Verdict trip_breakers(const ZoneConfig& zone, const ProvenDecision& content, const Evidence& evidence, Timestamp now,
-                        Timestamp last_timely_time);
+  Verdict trip_breakers(const ZoneConfig& zone, const ZoneSettings& settings, const ProvenDecision& content,
+                        const Evidence& evidence, Timestamp now, Timestamp last_timely_time);
   /// Checks the invariants of a command that has passed every verification, before it trips anything.
   void check_execution(const ZoneConfig& zone, const ProvenDecision& content, const Evidence& evidence,
                        Timestamp now) const;

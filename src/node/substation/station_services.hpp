@@ -6,6 +6,7 @@
 #include "common/wire/authenticator.hpp"
 #include "common/wire/endpoint.hpp"
 #include "node/substation/dead_station_exchange.hpp"
+#include "node/substation/end_fault_guard.hpp"
 #include "node/substation/far_end_exchange.hpp"
 #include "node/substation/far_end_monitor.hpp"
 #include "node/substation/lockout_monitor.hpp"
@@ -37,6 +38,7 @@ struct StationServices {
   UrgencyDetector& urgency_detector = measurements->urgency_detector;
   Uplink uplink{endpoint, config.terminals.size()};
   TripInputMonitor& trip_inputs = measurements->trip_inputs;
+  EndFaultGuard end_fault_guard{config, history, far_ends};
   LockoutMonitor lockouts{config, breaker_driver};
   /// In the order of SubstationConfig::areas.
   std::vector<const OrderReplica*> order_replicas;

@@ -65,9 +65,8 @@ Conduction ConductionTracker::add_reading(Tick tick, const TerminalMeasurement& 
   last_pause_tick_ = is_paused ? tick : last_pause_tick_;
   if (is_paused) {
     // A position that has not followed the interruption of a fault may be stuck.
-    return reading.has_position && reading.is_breaker_closed && may_be_idle && !has_interrupted_fault_
-               ? Conduction::idle_and_closed
-               : Conduction::idle;
+    return reading.is_breaker_closed && may_be_idle && !has_interrupted_fault_ ? Conduction::idle_and_closed
+                                                                               : Conduction::idle;
   }
   if (tick > last_pause_tick_ + hold_time_) {
     return Conduction::steady;

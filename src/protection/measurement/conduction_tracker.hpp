@@ -20,7 +20,8 @@ class ConductionTracker {
       : pickup_pu_(pickup_pu), hold_time_(hold_time) {}
 
   /// `feeds_fault`: the terminal has an overcurrent in the forward direction. `may_be_idle`: its bus was live, and
-  /// a closed breaker would need to pass no measurable charging current. Never returns Conduction::passive.
+  /// a closed breaker would need to pass no measurable charging current. The caller refines Conduction::steady and
+  /// Conduction::idle_and_closed.
   Conduction add_reading(Tick tick, const TerminalMeasurement& reading, bool feeds_fault, bool may_be_idle);
 
  private:

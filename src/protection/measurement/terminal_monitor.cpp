@@ -397,6 +397,9 @@ void TerminalMonitor::update_end_state(const TerminalInput& input, bool is_picke
   if (breaker_.conducts_while_open() && conduction >= Conduction::resumed) {
     conduction = Conduction::resumed_while_open;
   }
+  if (conduction == Conduction::idle_and_closed && !input.measurement.has_position) {
+    conduction = Conduction::idle_without_position;
+  }
   record.set_conduction(record.direction == Direction::open ? Conduction::steady : conduction);
 }
 

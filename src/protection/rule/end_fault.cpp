@@ -169,4 +169,12 @@ bool may_be_end_fault(const ZoneSettings& settings, ZoneRecords records) {
   });
 }
 
+bool is_separated_from_fault(const ZoneSettings& settings, ZoneRecords records, const TerminalRecord& far) {
+  return far.get_conduction() == Conduction::idle_without_position && !far.has_flag(TerminalFlag::instrument_failed) &&
+         std::ranges::any_of(records, [&](const TerminalRecord* record) {
+           return has_new_current(*record) && is_voltage_change_smaller(far.end, record->end) &&
+                  is_fed_only_through(settings, records, *record);
+         });
+}
+
 }  // namespace wabp

@@ -12,8 +12,8 @@ namespace {
 bool is_around_demand(const RunAnalysis& analysis, const Demand& demand, TerminalId breaker,
                       std::optional<Timestamp> time) {
   const InjectedFault& fault = analysis.record.grid.faults[demand.fault_index];
-  const Region region = demand.kind == DemandKind::breaker_failure
-                            ? analysis.plant.find_failure_region(fault.stuck_breaker.value(), time)
+  const Region region = demand.kind == DemandKind::breaker_failure && fault.stuck_breaker
+                            ? analysis.plant.find_failure_region(*fault.stuck_breaker, time)
                             : analysis.plant.find_region(fault.element.value(), time);
   return std::ranges::count(region.breakers, breaker) + std::ranges::count(region.inner_breakers, breaker) > 0;
 }

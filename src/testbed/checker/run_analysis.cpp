@@ -52,6 +52,24 @@ TerminalId find_stuck_terminal(const RunFacts& facts, const InjectedFault& fault
   return member != members.end() ? member->terminal : fault.stuck_breaker.value();
 }
 
+/// Returns the terminal of a branch whose breaker was open when `fault` began between that breaker and its CT.
+std::optional<TerminalId> find_open_end_fault_terminal(const RunFacts& facts, const PlantHistory& plant,
+                                                       const InjectedFault& fault) {
+  const ZoneConfig& zone = facts.get_zone(fault.zone);
+  if (!plant.has_model() || fault.stuck_breaker || !is_branch_kind(zone.kind)) {
+    return std::nullopt;
+  }
+  const Region region = plant.find_region(fault.element.value(), std::nullopt);
+  const auto bounds_element = [&](const ZoneTerminal& member) {
+    const TerminalId breaker = facts.get_breaker(member.terminal);
+    return std::ranges::count(region.breakers, breaker) + std::ranges::count(region.inner_breakers, breaker) > 0;
+  };
+  const auto member = std::ranges::find_if(zone.terminals, bounds_element);
+  const bool is_end_fault = std::ranges::count_if(zone.terminals, bounds_element) == 1 &&
+                            !plant.is_breaker_closed(facts.get_breaker(member->terminal), fault.periods.at(0).from);
+  return is_end_fault ? std::optional(member->terminal) : std::nullopt;
+}
+
 std::vector<Demand> make_demands(const RunFacts& facts, const PlantHistory& plant) {
   std::map<TerminalId, const ZoneConfig*> breaker_failure_zones;
   for (const ZoneConfig& zone : facts.description.topology.zones) {
@@ -69,6 +87,12 @@ std::vector<Demand> make_demands(const RunFacts& facts, const PlantHistory& plan
       for (std::size_t index = first_index; index < first_index + fault.periods.size(); ++index) {
         demands.push_back(make_breaker_failure_demand(plant, demands[index], *fault.stuck_breaker, zone));
       }
+    } else if (const auto terminal = find_open_end_fault_terminal(facts, plant, fault);
+               terminal && breaker_failure_zones.contains(*terminal)) {
+      Demand stage = demands[first_index];
+      stage.kind = DemandKind::breaker_failure;
+      stage.zone = breaker_failure_zones.at(*terminal)->id;
+      demands.push_back(std::move(stage));
     }
   }
   return demands;
@@ -170,6 +194,19 @@ void match_windows(RunAnalysis& analysis) {
   }
 }
 
+/// A branch that is decided for an end fault must trip only the open breaker, whose failure stage then trips the others.
+void adjust_end_fault_demands(RunAnalysis& analysis) {
+  for (Demand& demand : analysis.demands) {
+    const InjectedFault& fault = analysis.record.grid.faults[demand.fault_index];
+    if (demand.kind != DemandKind::fault || demand.windows.empty()) {
+      continue;
+    }
+    if (const std::optional<TerminalId> terminal = find_open_end_fault_terminal(analysis, analysis.plant, fault)) {
+      demand.necessary_breakers = {analysis.get_breaker(*terminal)};
+    }
+  }
+}
+
 }  // namespace
 
 RunAnalysis::RunAnalysis(const RunRecord& run_record)
@@ -181,6 +218,7 @@ RunAnalysis::RunAnalysis(const RunRecord& run_record)
       plant(description.topology.plant, record.grid),
       demands(make_demands(*this, plant)) {
   match_windows(*this);
+  adjust_end_fault_demands(*this);
 }
 
 bool RunAnalysis::is_holder(NodeId master, TimeSpan span) const { return held_times.at(master).intersects(span); }

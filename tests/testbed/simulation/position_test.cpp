@@ -186,21 +186,48 @@ TEST_F(PositionFault, EndFaultOfASingleBreakerWithoutAPositionSparesTheFarEnd) {
   }
 }
 
-TEST_F(PositionFault, EndFaultOfAShortLineWithoutAnyPositionSparesTheFarEnd) {
-  edit_grid("lines.csv", "LIN230,,230,58,3.2,27,190", "LIN230,,230,58,3.2,27,19");
-  simulate_events(
-      {format_switching(100, "BEL-LIN at BEL230", "open"), format_failure("missing_position", "BEL-LIN at BEL230"),
-       format_failure("missing_position", "BEL-LIN at LIN230")},
-      "element_name = 'BEL230', end_fault_breaker_name = 'BEL-LIN at BEL230'");
-  // The line trips instead of the bus, whose breakers then open in the failure stage of the open breaker.
-  using testing::HasSubstr;
-  EXPECT_THAT(violations,
-              has_known_bug("an end fault trips a line that has no position and no charging current", IsEmpty(),
-                            UnorderedElementsAre(HasSubstr("with breaker BEL-LIN at LIN230, which is not needed"),
-                                                 HasSubstr("without breaker BEL-EAS at BEL230"),
-                                                 HasSubstr("without breaker BEL-AT1 at BEL230"),
-                                                 HasSubstr("without breaker feeder at BEL230"),
-                                                 HasSubstr("executed breaker of BEL-LIN at BEL230 (stage 2"))));
+class ShortLineWithoutPositions : public PositionFault {
+ protected:
+  ShortLineWithoutPositions() { edit_grid("lines.csv", "LIN230,,230,58,3.2,27,190", "LIN230,,230,58,3.2,27,19"); }
+
+  void simulate_without_positions(std::vector<std::string> events, const std::string& fault_keys) {
+    events.push_back(format_failure("missing_position", kNearBreaker));
+    events.push_back(format_failure("missing_position", kFarBreaker));
+    simulate_events(events, fault_keys);
+  }
+
+  static constexpr const char* kNearBreaker = "BEL-LIN at BEL230";
+  static constexpr const char* kFarBreaker = "BEL-LIN at LIN230";
+};
+
+TEST_F(ShortLineWithoutPositions, EndFaultSparesTheFarEndInBothStages) {
+  for (const char* keys : {"", "grid.waveforms = true", "protection.trip_delay_ms = 100"}) {
+    for (const char* type : {"abc", "ag", "bc"}) {
+      SCOPED_TRACE(fmt::format("{}, {}", type, keys));
+      scenario_keys = keys;
+      simulate_without_positions(
+          {format_switching(100, kNearBreaker, "open")},
+          fmt::format("element_name = 'BEL230', end_fault_breaker_name = '{}', type = '{}'", kNearBreaker, type));
+      EXPECT_THAT(tripped_breakers,
+                  UnorderedElementsAre(kNearBreaker, "BEL-EAS at BEL230", "BEL-AT1 at BEL230", "feeder at BEL230"));
+      EXPECT_THAT(later_outcomes, ElementsAre(FaultOutcome::on_time));
+      EXPECT_THAT(violations, IsEmpty());
+    }
+  }
+}
+
+TEST_F(ShortLineWithoutPositions, FaultWithTheFarEndOpenTripsTheNearEnd) {
+  simulate_without_positions({format_switching(100, kFarBreaker, "open")}, "element_name = 'BEL-LIN'");
+  EXPECT_EQ(outcome, FaultOutcome::on_time);
+  EXPECT_THAT(tripped_breakers, Contains(kNearBreaker));
+  EXPECT_THAT(violations, IsEmpty());
+}
+
+TEST_F(ShortLineWithoutPositions, FaultWithBothEndsClosedTripsBoth) {
+  simulate_without_positions({}, "element_name = 'BEL-LIN'");
+  EXPECT_EQ(outcome, FaultOutcome::on_time);
+  EXPECT_THAT(tripped_breakers, UnorderedElementsAre(kNearBreaker, kFarBreaker));
+  EXPECT_THAT(violations, IsEmpty());
 }
 
 TEST_F(PositionFault, LineWhoseOpenFarEndDoesNotReadOpenTrips) {
