@@ -37,6 +37,8 @@ struct DeadStationSample {
   /// The current in a phase of one terminal has changed, as it does when a fault begins, evolves or ends. A change of
   /// DeadStationReport::omitted_breakers counts too, so that every tick of a window selects the same breakers.
   static constexpr std::uint8_t kHasStepBit = 1U << 5U;
+  /// The substation's voltage was opposed to the station's own, so `voltage` may have the wrong sign.
+  static constexpr std::uint8_t kMayBeReversedBit = 1U << 6U;
   static constexpr double kVoltageUnitsPerPu = 100;
 
   std::uint8_t flags = 0;

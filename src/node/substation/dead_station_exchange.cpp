@@ -81,6 +81,12 @@ void DeadStationExchange::send_probes(Timestamp now) {
   }
 }
 
+void DeadStationExchange::update_polarities(const FarEndMonitor& monitor) {
+  for (Zone& zone : zones_) {
+    zone.sampler.set_may_have_reversed_vt(monitor.may_have_reversed_vt(zone.get_station().substation));
+  }
+}
+
 void DeadStationExchange::on_clock_fault(Timestamp now) {
   for (auto& [substation, heard_at] : heard_at_) {
     heard_at = now;

@@ -4,6 +4,7 @@
 
 #include "common/wire/message.hpp"
 #include "node/substation/dead_station_sampler.hpp"
+#include "node/substation/far_end_monitor.hpp"
 #include "protection/rule/dead_station_store.hpp"
 
 namespace wabp {
@@ -20,6 +21,8 @@ class DeadStationExchange {
   /// Call it once in each kHeartbeatInterval.
   void send_probes(Timestamp now);
   void on_clock_fault(Timestamp now);
+  /// Call it after each FarEndMonitor::on_answer().
+  void update_polarities(const FarEndMonitor& monitor);
 
   /// Each returns false for an unexpected message.
   bool on_message(const Envelope& envelope, const StationProbe& probe, Timestamp now);

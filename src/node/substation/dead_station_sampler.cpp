@@ -170,6 +170,7 @@ void DeadStationSampler::add_sample(const Measurement& measurement, std::span<co
   const std::uint8_t previously_omitted = report_.omitted_breakers;
   ends_.update_report(measurement, records, report_);
   sample.flags |= report_.omitted_breakers != previously_omitted ? DeadStationSample::kHasStepBit : 0;
+  sample.flags |= may_have_reversed_vt_ ? DeadStationSample::kMayBeReversedBit : 0;
   encode_sequences(currents, sample);
   sample.voltage = {round_to_int8(highest_voltage.real() * DeadStationSample::kVoltageUnitsPerPu),
                     round_to_int8(highest_voltage.imag() * DeadStationSample::kVoltageUnitsPerPu)};

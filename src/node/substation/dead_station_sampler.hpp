@@ -16,6 +16,8 @@ class DeadStationSampler {
   /// `measurement.tick` is a multiple of get_sample_interval(), and `records` are those of the whole substation.
   void add_sample(const Measurement& measurement, std::span<const TerminalRecord> records);
   void discard_samples();
+  /// See DeadStationSample::kMayBeReversedBit.
+  void set_may_have_reversed_vt(bool value) { may_have_reversed_vt_ = value; }
 
   /// Has the fields that the latest add_sample() has measured.
   const DeadStationReport& get_report() const { return report_; }
@@ -24,7 +26,7 @@ class DeadStationSampler {
   bool has_recent_change() const { return changes_.any(); }
   bool has_single_core() const { return has_single_core_; }
   /// Returns whether the latest sample has the voltage of a terminal without a failed instrument.
-  bool has_sound_vt() const { return has_sound_vt_; }
+  bool has_sound_vt() const { return has_sound_vt_ && !may_have_reversed_vt_; }
 
  private:
   /// What a step is detected in.
@@ -68,6 +70,7 @@ class DeadStationSampler {
   SampleSet due_changes_;
   bool has_single_core_ = false;
   bool has_sound_vt_ = false;
+  bool may_have_reversed_vt_ = false;
 };
 
 }  // namespace wabp

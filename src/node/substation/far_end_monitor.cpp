@@ -141,6 +141,12 @@ void FarEndMonitor::on_answer(const Envelope& envelope, const ClockAnswer& answe
   far_end.offset.add_round_trip({envelope.received_at - envelope.sent_at, answer.probe_delay}, drift_total);
   const std::optional<BranchAngle>& remote = answer.branch_angle;
   if (const auto local = remote ? find_angle(far_end, remote->checkpoint_tick, remote->zone) : std::nullopt) {
+    if (remote->angle.is_known()) {
+      // A fault on the branch can oppose the angles of one answer.
+      const bool is_opposed = are_angles_opposed(local->angle, remote->angle);
+      far_end.is_opposed = is_opposed && (!far_end.is_opposed.has_value() || far_end.was_last_angle_opposed);
+      far_end.was_last_angle_opposed = is_opposed;
+    }
     if (const std::optional<std::chrono::microseconds> error = bound_phase_offset(local->angle, remote->angle)) {
       far_end.offset.add_phase_offset(*error, Duration{1s} / local->angle.get_frequency_hz(), drift_total);
     }
@@ -149,6 +155,20 @@ void FarEndMonitor::on_answer(const Envelope& envelope, const ClockAnswer& answe
 
 bool FarEndMonitor::has_unreachable_far_end() const {
   return std::ranges::any_of(far_ends_, [](const auto& entry) { return entry.second.silence >= kSupervisionTimeout; });
+}
+
+bool FarEndMonitor::may_have_reversed_vt(NodeId far_substation) const {
+  std::optional<bool> are_all_opposed;
+  for (const auto& [substation, far_end] : far_ends_) {
+    if (!far_end.is_opposed.has_value()) {
+      continue;
+    }
+    if (substation == far_substation) {
+      return *far_end.is_opposed;
+    }
+    are_all_opposed = are_all_opposed.value_or(true) && *far_end.is_opposed;
+  }
+  return are_all_opposed.value_or(false);
 }
 
 std::vector<SubstationSnapshot::OffsetMargin> FarEndMonitor::make_snapshot() const {

@@ -29,6 +29,9 @@ class FarEndMonitor {
   void on_probe(const Envelope& envelope, const ClockProbe& probe, MessageSender& sender, Timestamp now) const;
   void on_answer(const Envelope& envelope, const ClockAnswer& answer);
   bool has_unreachable_far_end() const;
+  /// Returns whether the local voltage towards `far_substation` was opposed to that end's own. If the two were never
+  /// compared, it returns whether it is opposed to that of every other far end that was.
+  bool may_have_reversed_vt(NodeId far_substation) const;
 
   std::vector<SubstationSnapshot::OffsetMargin> make_snapshot() const;
   void restore_snapshot(std::span<const SubstationSnapshot::OffsetMargin> margins);
@@ -49,6 +52,9 @@ class FarEndMonitor {
     /// The time since the last answer that can only have come directly.
     Duration silence{};
     OffsetBound offset;
+    /// Whether the ends' voltage angles are opposed; empty until they have been compared.
+    std::optional<bool> is_opposed;
+    bool was_last_angle_opposed = false;
   };
 
   void add_branch(const SubstationConfig& config, const ZoneConfig& zone, NodeId far_substation);

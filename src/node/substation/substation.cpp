@@ -84,6 +84,7 @@ bool Substation::on_message(const Envelope& envelope, AreaMember* master_area, c
     return true;
   } else if constexpr (std::is_same_v<T, ClockAnswer>) {
     station_.far_end_monitor.on_answer(envelope, message);
+    station_.dead_stations.update_polarities(station_.far_end_monitor);
     return true;
   } else if constexpr (requires { station_.dead_stations.on_message(envelope, message, now_); }) {
     return station_.dead_stations.on_message(envelope, message, now_);

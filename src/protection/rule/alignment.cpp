@@ -327,6 +327,10 @@ std::optional<microseconds> bound_phase_offset(VoltageAngle local, VoltageAngle 
              : std::nullopt;
 }
 
+bool are_angles_opposed(VoltageAngle local, VoltageAngle remote) {
+  return compare_angles(local, remote).lower > kAngleUnitsPerTurn / 4;
+}
+
 microseconds bound_unit_skew(ZoneRecords records) {
   microseconds skew{};
   for (const TerminalRecord* record : records) {

@@ -20,6 +20,9 @@ bool is_misaligned(ZoneRecords records);
 /// Returns how far two ends' clocks can be from whole cycles apart, if their angles show under a quarter of one.
 std::optional<std::chrono::microseconds> bound_phase_offset(VoltageAngle local, VoltageAngle remote);
 
+/// Returns whether two ends' known angles are over a quarter of a cycle apart, as with a reversed VT.
+bool are_angles_opposed(VoltageAngle local, VoltageAngle remote);
+
 /// Returns the largest TerminalRecord::unit_skew.
 std::chrono::microseconds bound_unit_skew(ZoneRecords records);
 

@@ -85,7 +85,8 @@ class DeadStationEvaluation {
       --first;
     }
     const std::optional<std::size_t> start = find_delay_start(first);
-    if (start && is_due(*start, kMinDeadStationEvidenceAge) && is_sudden_fault(first)) {
+    if (start && is_due(*start, kMinDeadStationEvidenceAge) && is_sudden_fault(first) &&
+        !lacks_polarity(first - kReferenceDistance)) {
       return {.is_trip = true, .window = make_window(*start)};
     }
     for (std::size_t index = 0; index < kDeadStationSampleCount; ++index) {
@@ -213,6 +214,15 @@ class DeadStationEvaluation {
     return sum_currents(index, reference, core) - sum_sequence(reference.index, core);
   }
 
+  /// Returns whether only one far end has a polarizing voltage at `index`, and its VT may be reversed.
+  bool lacks_polarity(std::size_t index) const {
+    const auto is_polarized = [index](const DeadStationReport* report) {
+      return compute_magnitude(decode_voltage(report->samples[index])) >= kMinPolarizingVoltage;
+    };
+    return std::ranges::count_if(reports_, is_polarized) == 1 &&
+           (*std::ranges::find_if(reports_, is_polarized))->samples[index].has_flag(DeadStationSample::kMayBeReversedBit);
+  }
+
   /// Returns how many far ends have a polarizing voltage at `index`, and how many of those see `current` in the sector.
   std::pair<int, int> count_inflows(IntegerPhasor current, std::size_t index) const {
     std::pair<int, int> counts;
@@ -220,7 +230,10 @@ class DeadStationEvaluation {
       const IntegerPhasor voltage = decode_voltage(report->samples[index]);
       if (compute_magnitude(voltage) >= kMinPolarizingVoltage) {
         ++counts.first;
-        counts.second += is_in_sector(current, voltage) ? 1 : 0;
+        // A fault behind a reversed VT must still be reported.
+        const bool may_be_inflow =
+            is_in_sector(current, voltage) || (is_in_sector(current, IntegerPhasor{} - voltage) && lacks_polarity(index));
+        counts.second += may_be_inflow ? 1 : 0;
       }
     }
     return counts;
