@@ -244,6 +244,7 @@ struct TerminalRecord {
   /// CoreEvidence::bus_currents, so that a command fits.
   std::optional<LineVoltages> line_voltages;
   /// The currents of one core of the bus section's CTs have recently exceeded compute_reporting_threshold() in sum.
+  /// With TerminalFlag::bus_faulted on a double busbar: those of a busbar that the trip omits do not sum to zero.
   bool has_bus_mismatch = false;
   /// Present if every CT of the terminal's bus section has two cores.
   std::optional<CoreEvidence> cores;

@@ -444,6 +444,7 @@ void BusbarMonitor::update_records(const Measurement& measurement, std::span<Ter
   const std::uint16_t age_ms = is_faulted           ? encode_age(tick, fault_->window_start)
                                : leading != nullptr ? leading->bus_age_ms
                                                     : 0;
+  const bool has_second_fault = is_faulted && has_unselected_mismatch(layout_, fault_->selection, currents_);
   for (std::size_t index = 0; index < bays_.size(); ++index) {
     TerminalRecord& record = records[bays_[index].terminal_index];
     record.omitted_breakers = {};
@@ -451,6 +452,7 @@ void BusbarMonitor::update_records(const Measurement& measurement, std::span<Ter
       record.set_flag(TerminalFlag::bus_unbalanced);
       record.set_flag(TerminalFlag::bus_faulted, is_faulted);
       record.bus_age_ms = age_ms;
+      record.has_bus_mismatch = is_faulted ? has_second_fault : record.has_bus_mismatch;
       record.omitted_breakers = is_faulted ? omit_unselected(listed_bays_, fault_->selection) : OmittedBreakers{};
     }
   }

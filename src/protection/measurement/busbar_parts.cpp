@@ -69,6 +69,16 @@ bool has_bay_current(const BusbarLayout& layout, const BayCurrents& currents, st
   });
 }
 
+bool has_unselected_mismatch(const BusbarLayout& layout, const BusbarSelection& selection,
+                             const BayCurrents& currents) {
+  return std::ranges::any_of(divide_busbars(layout, selection.connections), [&](const BusbarPart& part) {
+    return (part.busbars & selection.busbars).none() && std::ranges::none_of(kCoreIndexes, [&](std::size_t core) {
+             const PartSum sum = sum_part_currents(layout, part, core, currents);
+             return std::ranges::equal(sum.current, sum.tolerances_pu, std::less_equal{}, get_magnitude);
+           });
+  });
+}
+
 bool is_busbar_part_balanced(const BusbarLayout& layout, const BusbarPart& part, const BayCurrents& currents,
                              const BayCurrents* reference) {
   return std::ranges::any_of(kCoreIndexes, [&](std::size_t core) {

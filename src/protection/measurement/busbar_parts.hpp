@@ -32,6 +32,10 @@ PartSum sum_part_currents(const BusbarLayout& layout, const BusbarPart& part, st
 /// Returns whether either core of `bay` reads more than `min_ratio` times BusbarLayout::tolerance_pu.
 bool has_bay_current(const BusbarLayout& layout, const BayCurrents& currents, std::size_t bay, double min_ratio = 1);
 
+/// Returns whether a part outside `selection` is unbalanced with both sets of cores. Each phase has its own tolerance,
+/// so the selected part's fault hides none in another phase.
+bool has_unselected_mismatch(const BusbarLayout& layout, const BusbarSelection& selection, const BayCurrents& currents);
+
 /// With one failed instrument, all first cores or all second cores are right.
 bool is_busbar_part_balanced(const BusbarLayout& layout, const BusbarPart& part, const BayCurrents& currents,
                              const BayCurrents* reference = nullptr);

@@ -84,25 +84,19 @@ std::int64_t compute_load(ZoneRecords records) {
   return std::ranges::min(currents);
 }
 
-/// Returns the differential of the bays of the double busbar `zone` whose bits in `omitted_breakers` are `is_omitted`.
-/// It includes the current of their coupler, which is no terminal of the zone.
-auto compute_bay_differential(const ZoneConfig& zone, ZoneRecords records, OmittedBreakers omitted_breakers,
-                              bool is_omitted) {
-  const std::bitset<kMaxBusbarBays> omitted(omitted_breakers.mask);
+/// Returns a current that falls when the fault of the selected busbar is interrupted, whatever the other one carries.
+/// It includes the current of the coupler, which is no terminal of the zone. `total_current` is the zone's
+/// differential, which stands in for the bays if only the coupler feeds the fault.
+std::int64_t compute_selected_current(const ZoneConfig& zone, ZoneRecords records, std::int64_t total_current) {
+  const std::bitset<kMaxBusbarBays> omitted(records.front()->omitted_breakers.mask);
   StaticVector<const TerminalRecord*, kMaxZoneTerminals> bays;
   std::ranges::copy_if(records, std::back_inserter(bays), [&](const TerminalRecord* record) {
     const std::size_t index =
         std::ranges::find(*zone.busbar_breakers, record->terminal) - zone.busbar_breakers->begin();
-    return (index < std::min(zone.busbar_breakers->size(), omitted.size()) && omitted[index]) == is_omitted;
+    return index >= std::min(zone.busbar_breakers->size(), omitted.size()) || !omitted[index];
   });
-  return compute_differential(zone.settings, as_span(bays));
-}
-
-/// Returns a current that falls when the fault of the selected busbar is interrupted, whatever the other one carries.
-/// `total_current` is the zone's differential, which stands in for the bays if only the coupler feeds the fault.
-std::int64_t compute_selected_current(const ZoneConfig& zone, ZoneRecords records, std::int64_t total_current) {
-  const auto values = compute_bay_differential(zone, records, records.front()->omitted_breakers, false);
-  return std::max(find_largest_phase_current(values), total_current * kMinSelectedPercent / 100);
+  return std::max(find_largest_phase_current(compute_differential(zone.settings, as_span(bays))),
+                  total_current * kMinSelectedPercent / 100);
 }
 
 /// A bus has one window for all phases, and no single-pole clearing, so it counts as one phase.
@@ -163,8 +157,7 @@ void EpisodeTracker::ReturnDetector::add_current(Tick tick, std::int64_t current
 }
 
 Tick EpisodeTracker::Episode::find_other_busbar_onset() const {
-  const Tick rise_tick = std::ranges::max(omitted_rises, {}, &RiseDetector::lowest_current).last_rise_tick;
-  return std::max(onset, to_tick(rise_tick - kPhasorDecayTime));
+  return std::max(onset, last_balanced_tick - kMaxPickupTime);
 }
 
 Tick EpisodeTracker::Episode::find_start() const {
@@ -257,7 +250,7 @@ std::optional<EpisodeReport> EpisodeTracker::add_records(const ZoneConfig& zone,
   }
   update_episode(zone, tick, summary);
   if (zone.busbar_breakers) {
-    update_omitted_bays(zone, tick, summary.get_records());
+    update_omitted_busbars(tick, *summary.get_records().front());
   }
   return report;
 }
@@ -351,12 +344,14 @@ std::optional<EpisodeReport> EpisodeTracker::update_pause(const ZoneConfig& zone
              : std::nullopt;
 }
 
-void EpisodeTracker::update_omitted_bays(const ZoneConfig& zone, Tick tick, ZoneRecords records) {
-  Episode& episode = *episode_;
-  episode.omitted_breakers = samples_[0].is_operating ? records.front()->omitted_breakers : episode.omitted_breakers;
-  const auto values = compute_bay_differential(zone, records, episode.omitted_breakers, true);
-  for (std::size_t phase = 0; phase < kPhaseCount; ++phase) {
-    episode.omitted_rises[phase].add_current(zone.settings, tick, values[phase].operate_milli_pu);
+void EpisodeTracker::update_omitted_busbars(Tick tick, const TerminalRecord& record) {
+  if (!record.has_flag(TerminalFlag::bus_faulted)) {
+    return;
+  }
+  if (record.has_bus_mismatch) {
+    episode_->last_unbalanced_tick = tick;
+  } else if (tick > episode_->last_unbalanced_tick + kPhasorDecayTime) {
+    episode_->last_balanced_tick = tick;
   }
 }
 

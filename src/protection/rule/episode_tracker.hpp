@@ -59,9 +59,10 @@ class EpisodeTracker {
     Tick last_operating_tick{};
     RiseDetector rise{};
     ReturnDetector current_return{};
-    /// Of a double busbar: the bays that its trip would omit, and each phase of their sum.
-    OmittedBreakers omitted_breakers{};
-    std::array<RiseDetector, kPhaseCount> omitted_rises{};
+    /// Of the busbars that a double busbar's trip would omit: the last tick before their present mismatch, and the
+    /// last with one.
+    Tick last_balanced_tick{};
+    Tick last_unbalanced_tick{};
     /// When the phasors of the phases that have ended reach 0. That is one cycle after the current's end.
     Timestamp decay_end{};
     /// The bit set of the phases that have operated.
@@ -85,7 +86,7 @@ class EpisodeTracker {
     bool follows_isolation = false;
 
     Tick find_start() const;
-    /// Returns the earliest tick at which the present current of the omitted bays may have begun.
+    /// Returns the earliest tick at which the fault of an omitted busbar may have begun.
     Tick find_other_busbar_onset() const;
     /// The fault's current has left the phasors by `decayed_at`.
     bool has_ended_within_delay(const ZoneSettings& settings, Timestamp decayed_at) const;
@@ -110,7 +111,7 @@ class EpisodeTracker {
   std::optional<EpisodeReport> update_pause(const ZoneConfig& zone, Tick tick, const RecordSummary& summary,
                                             const RuleResult& result, bool has_just_ended);
   void update_episode(const ZoneConfig& zone, Tick tick, const RecordSummary& summary);
-  void update_omitted_bays(const ZoneConfig& zone, Tick tick, ZoneRecords records);
+  void update_omitted_busbars(Tick tick, const TerminalRecord& record);
 
   Tick last_tick_;
   TripDelayTimer::PhaseSamples samples_{};

@@ -2,7 +2,6 @@
 
 #include "protection/measurement/record_encoding.hpp"
 #include "protection/rule/window_tracker.hpp"
-#include "support/expected_failure.hpp"
 #include "support/sole_master_bounds.hpp"
 
 namespace wabp {
@@ -22,6 +21,8 @@ class BusEpisodeTest : public testing::Test {
     int until_ms = 0;
     /// When the position of the bay's breaker reads open.
     int open_from_ms = 0;
+    /// From `from_ms`, the bay feeds the other busbar's fault through the coupler for this long before its own begins.
+    int through_duration_ms = 0;
   };
 
   static double compute_phasor_pu(const BusbarFault& fault, int time_ms) {
@@ -51,6 +52,8 @@ class BusEpisodeTest : public testing::Test {
         record.set_flag(TerminalFlag::bus_unbalanced, is_faulted);
         record.set_flag(TerminalFlag::bus_faulted, is_faulted);
         record.bus_age_ms = is_faulted ? time_ms - (time_ms < reselection_ms ? 0 : reselection_ms) : 0;
+        record.has_bus_mismatch = time_ms < reselection_ms && compute_phasor_pu(faults[1], time_ms) > 0 &&
+                                  time_ms > faults[1].from_ms + faults[1].through_duration_ms;
         record.omitted_breakers.mask = time_ms < reselection_ms ? 0b10 : 0b01;
       }
       const std::array<const TerminalRecord*, 2> pointers{records.data(), &records[1]};
@@ -98,13 +101,16 @@ TEST_F(BusEpisodeTest, SecondBusbarsFaultThatOutlastsTheDelayFromItsOwnInception
 }
 
 TEST_F(BusEpisodeTest, SecondBusbarsFaultBehindAClosedCouplerThatEndsWithinItsDelayIsAClearance) {
-  // The second bay feeds the first fault through the coupler, and its own busbar's fault from 55 ms on.
-  run_faults(100ms, {{{0, 60, 55}, {0, 125, 120}}});
+  run_faults(100ms, {{{0, 60, 55}, {0, 125, 120, 55}}});
   EXPECT_THAT(trips, IsEmpty());
-  ASSERT_EQ(reports.size(), 2);
-  EXPECT_EQ(reports[0], std::pair(1, RefusalReason::cleared_by_main));
-  EXPECT_THAT(reports[1].second, has_known_bug("a second busbar's fault takes the first one's onset",
-                                               RefusalReason::cleared_by_main, RefusalReason::contradictory_evidence));
+  EXPECT_THAT(reports,
+              ElementsAre(std::pair(1, RefusalReason::cleared_by_main), std::pair(90, RefusalReason::cleared_by_main)));
+}
+
+TEST_F(BusEpisodeTest, SameBayCurrentsAreNoClearanceIfTheSecondFaultBeganEarlier) {
+  run_faults(100ms, {{{0, 60, 55}, {0, 125, 120, 5}}});
+  EXPECT_THAT(reports, ElementsAre(std::pair(1, RefusalReason::cleared_by_main),
+                                   std::pair(90, RefusalReason::contradictory_evidence)));
 }
 
 TEST_F(BusEpisodeTest, FirstFaultThatEndsWithoutAnOpeningIsRefused) {

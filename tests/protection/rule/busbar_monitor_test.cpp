@@ -99,6 +99,16 @@ TEST_F(BusbarMonitorTest, KeepsItsSelectionUntilTheFirstBusbarIsCleared) {
   EXPECT_GT(get_window_start(), cleared_at);
 }
 
+TEST_F(BusbarMonitorTest, ReportsTheMismatchOfTheUnselectedBusbar) {
+  run_ticks(100, kLoads);
+  fault_onset = tick;
+  run_ticks(30, kFirstBusbarFault);
+  EXPECT_FALSE(records[0].has_bus_mismatch);
+  run_ticks(1, {-20, -7, -12, -15, 20});
+  EXPECT_TRUE(records[0].has_bus_mismatch);
+  EXPECT_EQ(records[0].omitted_breakers.mask, 0b01100);
+}
+
 TEST_F(BusbarMonitorTest, RefusesWhileTheCtOfAClosedCouplerHasOneCoreOrNoValidOne) {
   open_disconnectors = {0b10, 0b10, 0b10, 0b10, 0};
   // The coupler reads 0, so the fault may be on the spare busbar.
