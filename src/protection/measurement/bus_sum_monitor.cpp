@@ -33,7 +33,14 @@ ZoneSettings find_bus_settings(std::span<const TerminalConfig> terminals, const 
     return candidate.kind == ZoneKind::bus && !terminals.empty() &&
            std::ranges::count(candidate.terminals, terminals.front().id, &ZoneTerminal::terminal) > 0;
   });
-  return zone == config.zones.end() ? kDefaultBusSettings : zone->settings;
+  if (zone == config.zones.end()) {
+    return kDefaultBusSettings;
+  }
+  ZoneSettings settings = zone->settings;
+  const ZoneSettings alternate = zone->alternate_settings.value_or(settings);
+  settings.pickup_milli_pu = std::min(settings.pickup_milli_pu, alternate.pickup_milli_pu);
+  settings.slope1_percent = std::min(settings.slope1_percent, alternate.slope1_percent);
+  return settings;
 }
 
 bool BusSumMonitor::add_readings(Tick tick, std::span<const TerminalMeasurement* const> readings) {

@@ -7,7 +7,8 @@
 
 namespace wabp {
 
-/// Returns the settings of the bus zone of `terminals`; kDefaultBusSettings if `config` has none.
+/// Returns the settings of the bus zone of `terminals`; kDefaultBusSettings if `config` has none. The pickup and the
+/// slope are the lower of its two settings, because the rule applies those of the masters to the bus's currents again.
 ZoneSettings find_bus_settings(std::span<const TerminalConfig> terminals, const SubstationConfig& config);
 
 /// Compares the current sum of each core of a bus section with the reporting threshold, without any restraint.

@@ -1,21 +1,32 @@
+#include <gtest/gtest.h>
+
 #include "node/area_harness/area_harness.hpp"
-#include "support/expected_failure.hpp"
 
 namespace wabp {
 namespace {
 
-/// Returns how many faults trip after the masters have got a pickup that the substations have only as their alternate.
-std::size_t count_trips_with_alternate_pickup(const std::string& element, bool has_replaced_substations = false) {
+/// Returns how many faults trip while the substations have a pickup above the fault's current, and the default one as
+/// their alternate.
+std::size_t count_trips_with_alternate_pickup(const std::string& element, bool have_masters_alternate = true) {
   AreaHarness harness("[[event]]\nat_ms = 3000\naction = 'fault'\ntype = 'abc'\nelement = '" + element + "'\n");
   const Timestamp end = harness.now + 3500ms;
-  for (const NodeId substation : harness.area.substations) {
-    for (ZoneConfig& zone : harness.get_host(substation).substation_config.zones) {
-      if (!has_replaced_substations && (zone.kind == ZoneKind::line || zone.kind == ZoneKind::bus)) {
+  const auto raise_pickups = [](std::vector<ZoneConfig>& zones) {
+    for (ZoneConfig& zone : zones) {
+      if (zone.kind == ZoneKind::line || zone.kind == ZoneKind::bus) {
         zone.alternate_settings = zone.settings;
         zone.settings.pickup_milli_pu = 500'000;
       }
     }
+  };
+  for (const NodeId substation : harness.area.substations) {
+    raise_pickups(harness.get_host(substation).substation_config.zones);
     harness.replace_node(substation);
+  }
+  for (const NodeId master : harness.area.masters) {
+    if (!have_masters_alternate) {
+      raise_pickups(harness.get_host(master).master_config.zones);
+      harness.replace_node(master);
+    }
   }
   harness.run_for(end - harness.now);
   return harness.count_faults_cleared_by(TripOrigin::wabp);
@@ -25,11 +36,9 @@ TEST(AlternateSettings, InterlockAppliesThePickupOfTheCommand) {
   EXPECT_EQ(count_trips_with_alternate_pickup("line"), 1);
 }
 
-// See journal/bugs/alternate-pickup-was-not-applied.md.
 TEST(AlternateSettings, BusAppliesThePickupOfTheMasters) {
-  EXPECT_EQ(count_trips_with_alternate_pickup("bus", /*has_replaced_substations=*/true), 1);
-  EXPECT_THAT(count_trips_with_alternate_pickup("bus"),
-              has_known_bug("a bus keeps its former pickup until its substation is replaced again", 1U, 0U));
+  EXPECT_EQ(count_trips_with_alternate_pickup("bus"), 1);
+  EXPECT_EQ(count_trips_with_alternate_pickup("bus", /*have_masters_alternate=*/false), 0);
 }
 
 }  // namespace
