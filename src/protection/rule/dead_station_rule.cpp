@@ -219,8 +219,9 @@ class DeadStationEvaluation {
     const auto is_polarized = [index](const DeadStationReport* report) {
       return compute_magnitude(decode_voltage(report->samples[index])) >= kMinPolarizingVoltage;
     };
-    return std::ranges::count_if(reports_, is_polarized) == 1 &&
-           (*std::ranges::find_if(reports_, is_polarized))->samples[index].has_flag(DeadStationSample::kMayBeReversedBit);
+    return std::ranges::count_if(reports_, is_polarized) == 1 && (*std::ranges::find_if(reports_, is_polarized))
+                                                                     ->samples[index]
+                                                                     .has_flag(DeadStationSample::kMayBeReversedBit);
   }
 
   /// Returns how many far ends have a polarizing voltage at `index`, and how many of those see `current` in the sector.
@@ -231,8 +232,8 @@ class DeadStationEvaluation {
       if (compute_magnitude(voltage) >= kMinPolarizingVoltage) {
         ++counts.first;
         // A fault behind a reversed VT must still be reported.
-        const bool may_be_inflow =
-            is_in_sector(current, voltage) || (is_in_sector(current, IntegerPhasor{} - voltage) && lacks_polarity(index));
+        const bool may_be_inflow = is_in_sector(current, voltage) ||
+                                   (is_in_sector(current, IntegerPhasor{} - voltage) && lacks_polarity(index));
         counts.second += may_be_inflow ? 1 : 0;
       }
     }

@@ -194,7 +194,8 @@ void match_windows(RunAnalysis& analysis) {
   }
 }
 
-/// A branch that is decided for an end fault must trip only the open breaker, whose failure stage then trips the others.
+/// A branch that is decided for an end fault must trip only the open breaker, whose failure stage then trips the
+/// others.
 void adjust_end_fault_demands(RunAnalysis& analysis) {
   for (Demand& demand : analysis.demands) {
     const InjectedFault& fault = analysis.record.grid.faults[demand.fault_index];

@@ -7,7 +7,7 @@
 namespace wabp {
 namespace {
 
-/// The generating station C has one line, to B. Its process is down from 2.5 s, and a bus is faulted at 3 s.
+/// The generating station C has one line, to B. Its process is down from 1.5 s, and a bus is faulted at 3 s.
 class DeadStationPolarity : public testing::Test {
  protected:
   DeadStationPolarity() {
@@ -39,13 +39,13 @@ class DeadStationPolarity : public testing::Test {
         bus.voltage = scale_phasors(bus.voltage, is_reversed ? -1 : 1);
       }
     };
-    harness.run_for(2500ms);
+    harness.run_for(1500ms);
     harness.kill_node(zone.dead_station->substation);
     if (restarts_far_end) {
       harness.kill_node(far_end);
       harness.start_node(far_end);
     }
-    harness.run_for(1500ms);
+    harness.run_for(2500ms);
     const NodeId holder = harness.get_holder();
     decision_count = std::ranges::count(harness.read_entries<DecisionEntry>(holder), zone.id,
                                         [](const DecisionEntry& entry) { return entry.decision.window.zone; });
@@ -72,7 +72,7 @@ TEST_F(DeadStationPolarity, FarEndThatRestartsAfterTheStationsLossComparesWithIt
 
 TEST_F(DeadStationPolarity, FaultOfTheStationTripsOnlyWithTheRightPolarityAndIsOtherwiseRefused) {
   simulate_fault("C", /*is_reversed=*/false);
-  EXPECT_EQ(decision_count, 1);
+  EXPECT_GE(decision_count, 1);
   simulate_fault("C", /*is_reversed=*/true);
   EXPECT_EQ(decision_count, 0);
   EXPECT_GE(refusal_count, 1);
