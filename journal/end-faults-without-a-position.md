@@ -44,11 +44,29 @@ A breaker that has just interrupted its load is idle after three ticks without a
 that returns in that time trips nothing until the cycle has passed.
 On a double busbar only the bays of the VT's busbar count, because an empty busbar can be closed onto its fault.
 
+## A far end without a position
+
+A far breaker that has no position input and passes no current may be open or closed. The line may be closing onto its own fault, or the near breaker may have an end fault. A reviewer (a model) noted that neither case needs the far breaker.
+
+| Option | Verdict |
+|---|---|
+| Refuse, as with a closed position | One line of code, but it loses each closure of a short line onto its fault at a site without positions |
+| **The far substation withholds its signal, and sets only its lockout** | Chosen (`EndFaultGuard`). The decision is the same at both masters. The end answers `isolated`, and the row reads `on_time` |
+
+The review's remedy needed three additions.
+
+- The deciding tick is too early to compare the voltages, so the guard uses the newest records that the interlock has.
+- The open breaker's failure stage also lists the far breaker, and has no voltages to compare. The guard remembers its verdict for 1 s, while the breaker stays idle.
+- An end that has interrupted a fault never withholds, because its recloser may close it a cycle after the near one. Nor does one whose bus was dead, or whose line has a measurable charging current.
+
+The checker took a line's decision for an end fault as a violation. It now demands that only the open breaker trips, and that its failure stage trips exactly the breakers around the fault.
+
 ## What remains
 
 | Case | Why |
 |---|---|
-| The far end has no position input, and under 0.05 pu of charging current | Equal to a closure onto a fault with that end open |
+| An idle transformer without positions | Its ends share a substation, whose one verdict covers both breakers. Not built |
+| An idle far end without a position whose last current fed a fault | Equal to the dead time of a reclose |
 | The far voltage changes by 88% of the near one or more, as beside a short parallel line; or the near one by under 0.03 pu | Within the VTs' errors of a fault at the line's terminal, with no far infeed |
 | A bus with under 0.1 pu of load | Equal to its own fault with that bay as the only source |
 | A bus whose breaker opened under 3 ms before | Equal to a zero crossing |

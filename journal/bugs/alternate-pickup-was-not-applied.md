@@ -8,8 +8,13 @@
 - **Cost:** None.
 - **Test:** `AlternateSettings.InterlockAppliesThePickupOfTheCommand`.
 
+## A bus
+
+A bus differential runs in the substation, which used `settings` alone. A fault between the two pickups was neither tripped nor reported until the substation had the files of step 2.
+It now uses the lower pickup and slope. **Wrong guess:** that this would trip what the masters' settings forbid. The rule applies those to the bus's currents again.
+The cost is that such a fault reads `refused` between the two steps, as it always did while a pickup was being raised. The test is `AlternateSettings.BusAppliesThePickupOfTheMasters`.
+
 ## Open
 
-- A bus differential runs in the substation, with `settings` (`find_bus_settings()`). A fault between the two pickups is neither tripped nor reported until the substation has the files of step 2. Using the lower pickup was rejected: it would trip, from step 1 on, what the masters' settings forbid. A fix needs a verdict for each pickup in the record. Expected failure: `AlternateSettings.BusAppliesThePickupOfTheMasters`.
 - Read only: `RefusalReporter::detect_suspect()` and the proof for a trip input use `settings` too, since no command tells them which settings are in force.
 - Seen once each, and not traced: while only the holder has a longer trip delay or a higher pickup, a fault that main protection clears reads `late`, `past_deadline`. The standby probably logs its own decision.

@@ -4,9 +4,10 @@
 - **Steps:** The trip delay is 100 ms. One busbar faults at 100 ms and is cleared at 160 ms. The other faults from 110 to 280 ms.
 - **Symptom:** No trip, and two rows `cleared_by_main`, although the second fault outlasted the delay by 70 ms.
 - **Cause:** The second episode's onset was the tick at which the substation selected its busbar.
-- **Fix:** During the first episode, the master follows each phase of the omitted bays' sum. The second onset is a cycle before that sum last doubled. The row now reads `refused`.
-- **Limit:** The second busbar's delay still counts from its selection, about 40 ms after the first has been cleared. While the coupler is closed, the omitted bays' sum cannot tell their own fault from their infeed into the first,
-  so an earlier start could trip before the delay.
-- **Cost:** A fault that spreads in the same phase through a closed coupler takes the first fault's onset, so it reads `refused` if it ends over a delay after that, although its own delay was kept. A second tester found this.
-  The omitted bays feed the same current whether their busbar faulted 5 or 50 ms after the first, and the coupler's current is not among the zone's records. A needless refusal was preferred to a wrong clearance.
-- **Test:** `BusEpisodeTest.SecondBusbarsFaultThatOutlastsTheDelayFromItsOwnInceptionIsNoClearance`. The cost has the expected failure `BusEpisodeTest.SecondBusbarsFaultBehindAClosedCouplerThatEndsWithinItsDelayIsAClearance`.
+- **First fix:** The master dated the second onset a cycle before the omitted bays' sum last doubled. That sum also holds their infeed into the first fault, so a fault that spread in the same phase
+  through a closed coupler took the first one's onset. A second tester found that it read `refused` although it was cleared in time.
+- **Fix:** The substation has the coupler's CT, as a reviewer (a model) noted. While it has selected one busbar, `TerminalRecord::has_bus_mismatch` tells whether another is unbalanced, phase by phase.
+  The master dates the second onset 10 ms before that began. A new field was rejected, because the stored records have no spare bit.
+- **Limit:** The second busbar's delay still counts from its selection, about 40 ms after the first has been cleared.
+- **Cost:** None in trips. A saturated CT dates the second onset too early, which can only turn a clearance into a refusal.
+- **Tests:** `BusEpisodeTest.SecondBusbars*`, `BusEpisodeTest.SameBayCurrentsAreNoClearanceIfTheSecondFaultBeganEarlier` and `BusbarMonitorTest.ReportsTheMismatchOfTheUnselectedBusbar`.
