@@ -64,6 +64,8 @@ A limit of 1 or 4 ms instead of 2 changed no outcome. The other thresholds were 
 | `storm --unlimited` | 0.7.0 | 300 | 0 | 13.7 / 17.9 | 78.7 |
 | | Now | 300 | 0 | 13.7 / 18.0 | 81.6 |
 
+On seeds 1000 to 1039, `hub` had 1,000 of 1,000 faults on time and no healthy refusal, after 16.6 / 29.3 ms.
+
 **The cost** is on fast links, which deliver both the periodic and the sparse frames: 4% more into a master in a storm, and 18% from the hub's small area.
 
 ## What stands in the way

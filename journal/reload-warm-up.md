@@ -21,3 +21,15 @@ A running process no longer records its readings, which saves the packing of eac
 ## Cost
 
 A reload takes 0.45 s longer, during which the old process protects. If that process stalls for over 10 ms between its last tick and its snapshot, the excess ticks get no records; the limit was 40 ms.
+
+## Results
+
+Real processes on three cores of a machine whose load average was over 70, with a hub of 64 terminals. Twelve reloads each met a fault, at offsets 4 ms apart.
+
+| | Faults at a takeover, ms from inception | The faults before them |
+|---|---|---|
+| 0.7.0, as its tester measured it | Five or six at 29 to 47 | About 8 |
+| Now, three runs | 8 to 11, except one at 16 and one at 15 | 8 to 13, and one late |
+
+A preloaded library timed eleven takeovers, in ms after the old process's last wait: the snapshot was sent after 0.9 to 1.6, the new socket bound after 2.4 to 3.7, and the new loop waited first after 3.7 to 6.0.
+The aim is 5 ms. What remains is the snapshot's records, the last 10 ticks of the warm-up, and the construction of the log's threads and of the areas' state.

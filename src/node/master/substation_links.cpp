@@ -179,7 +179,10 @@ void SubstationLinks::on_sole_report(const ZoneConfig& zone, const Window& windo
     Link& link = links_[indices_.at(member.substation)];
     link.sole_report_until = std::max(link.sole_report_until, clock_monitor_.to_monotonic(close_time));
     on_unshared_report(member.substation, close_time);
-    if (RecordingRequestList& requests = link.recording_requests;
+  }
+  // A dead-station zone has only breakers.
+  for (const ZoneTerminal& member : zone.dead_station ? zone.breakers : zone.terminals) {
+    if (RecordingRequestList& requests = links_[indices_.at(member.substation)].recording_requests;
         std::ranges::count(as_span(requests), window) == 0 && check_capacity(requests, Capacity::recording_requests)) {
       requests.push_back(window);
     }

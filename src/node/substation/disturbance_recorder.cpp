@@ -1,5 +1,6 @@
 #include "node/substation/disturbance_recorder.hpp"
 
+#include "common/core/recording_start.hpp"
 #include "common/core/terminal_ratings.hpp"
 #include "node/substation/recording_compressor.hpp"
 #include "protection/measurement/record_encoding.hpp"
@@ -34,6 +35,21 @@ RecordedPhasors encode_phasors(ThreePhase phasors, bool is_valid, bool is_acb) {
   return {encoded.exponent, encoded.mantissas};
 }
 
+/// Returns how much older than kMaxSampleAge a sample that a dead-station zone of `config` needs can be.
+std::chrono::milliseconds compute_extra_history(const SubstationConfig& config) {
+  // From a window's start until a master's refusal of it has requested the recording.
+  constexpr auto kMaxRequestDelay = 300ms;
+  const Window window{.stage = kDeadStationStage};
+  std::chrono::milliseconds extra_time{};
+  for (const ZoneConfig& zone : config.zones) {
+    if (zone.dead_station) {
+      const auto age = window.start + kMaxRequestDelay - get_zone_recording_start(zone, window);
+      extra_time = std::max(extra_time, age - kMaxSampleAge);
+    }
+  }
+  return (extra_time + kRecordingInterval - 1ms) / kRecordingInterval * kRecordingInterval;
+}
+
 Tick round_to_sample(Tick tick) { return tick - tick.time_since_epoch() % kRecordingInterval; }
 
 }  // namespace
@@ -41,7 +57,9 @@ Tick round_to_sample(Tick tick) { return tick - tick.time_since_epoch() % kRecor
 DisturbanceRecorder::DisturbanceRecorder(const SubstationConfig& config, const StationMonitor& monitor)
     : config_(config),
       monitor_(monitor),
-      samples_(kSlotCount * config.terminals.size()),
+      extra_history_(compute_extra_history(config)),
+      slot_ticks_((kMaxRecordingLength + extra_history_) / kRecordingInterval),
+      samples_(slot_ticks_.size() * config.terminals.size()),
       held_entries_(kHeldBytesPerTerminal * (config.terminals.size() + 2), kMaxHeldEntrySize) {
   for (const TerminalConfig& terminal : config.terminals) {
     const auto bus = std::ranges::find(config.buses, terminal.bus, &BusConfig::id);
@@ -58,7 +76,7 @@ void DisturbanceRecorder::add_tick(const Measurement& readings, std::span<const 
     for (Terminal& terminal : terminals_) {
       terminal = {.bus_index = terminal.bus_index, .current_tolerance_pu = terminal.current_tolerance_pu};
     }
-    slot_ticks_ = {};
+    std::ranges::fill(slot_ticks_, Tick{});
     last_sample_tick_ = {};
   }
   last_tick_ = measurement.tick;
@@ -201,7 +219,7 @@ void DisturbanceRecorder::request_recording(const Window& window) {
   for (const auto* members : {&zone->terminals, &zone->breakers}) {
     for (const ZoneTerminal& member : *members) {
       if (const std::size_t index = find_terminal_index(config_, member.terminal); index < terminals_.size()) {
-        request_range(terminals_[index], get_recording_start(window), window.start + kRecordingLagTime);
+        request_range(terminals_[index], get_zone_recording_start(*zone, window), window.start + kRecordingLagTime);
         has_request_ = true;
         if (window.start > terminals_[index].last_window_start) {
           terminals_[index].last_window_start = window.start;
@@ -223,7 +241,7 @@ void DisturbanceRecorder::on_command(const CommandEntry& command) {
 }
 
 void DisturbanceRecorder::request_range(Terminal& terminal, Tick from, Tick until) const {
-  from = round_to_sample(std::max(from, last_tick_ - kMaxSampleAge));
+  from = round_to_sample(std::max(from, last_tick_ - kMaxSampleAge - extra_history_));
   // Entries may overlap. That is rare, because a request comes long before the end of its time.
   terminal.from = terminal.from < terminal.until ? std::min(terminal.from, from) : from;
   terminal.until = std::max(terminal.until, round_to_sample(until + kRecordingInterval - 1ms));
@@ -231,8 +249,9 @@ void DisturbanceRecorder::request_range(Terminal& terminal, Tick from, Tick unti
 
 void DisturbanceRecorder::capture_samples(std::size_t terminal_index) {
   Terminal& terminal = terminals_[terminal_index];
-  const Tick from = std::max(terminal.from, last_sample_tick_ - kMaxRecordingLength + kRecordingInterval);
-  const Tick until = std::min(terminal.until, last_sample_tick_);
+  const Tick from =
+      std::max(terminal.from, last_sample_tick_ - kMaxRecordingLength - extra_history_ + kRecordingInterval);
+  const Tick until = std::min({terminal.until, last_sample_tick_, from + kMaxRecordingLength - kRecordingInterval});
   LogEntry entry =
       RecordingEntry{config_.terminals[terminal_index].id, from,
                      static_cast<std::uint32_t>(std::lround(1000 * config_.buses[terminal.bus_index].base_kv)),

@@ -40,8 +40,6 @@ class DisturbanceRecorder {
   bool is_recording(Timestamp now) const;
 
  private:
-  static constexpr std::size_t kSlotCount = kMaxRecordingLength / kRecordingInterval;
-
   struct Terminal {
     std::size_t bus_index = 0;
     double current_tolerance_pu = 0;
@@ -67,8 +65,8 @@ class DisturbanceRecorder {
     Tick last_window_start;
   };
 
-  static std::size_t get_slot(Tick tick) {
-    return static_cast<std::size_t>(tick.time_since_epoch() / kRecordingInterval) % kSlotCount;
+  std::size_t get_slot(Tick tick) const {
+    return static_cast<std::size_t>(tick.time_since_epoch() / kRecordingInterval) % slot_ticks_.size();
   }
 
   /// Returns the position input itself, which the monitor holds closed until the current ends.
@@ -91,7 +89,9 @@ class DisturbanceRecorder {
   const StationMonitor& monitor_;
   LogService* log_ = nullptr;
   std::vector<Terminal> terminals_;
-  std::array<Tick, kSlotCount> slot_ticks_{};
+  /// The samples reach back this much further than kMaxRecordingLength, for a long dead-station delay.
+  std::chrono::milliseconds extra_history_;
+  std::vector<Tick> slot_ticks_;
   /// The samples of one slot are adjacent.
   std::vector<RecordedSample> samples_;
   Tick last_tick_;

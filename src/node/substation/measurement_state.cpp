@@ -48,4 +48,24 @@ void MeasurementState::warm_up(const PackedMeasurement& packed) {
   urgency_detector.add_tick(completed, records);
 }
 
+void MeasurementState::add_to_snapshot(SubstationSnapshot& snapshot) {
+  snapshot.suspect_bays = monitor.list_suspect_bays();
+  for (std::size_t index = 0; index < config_.terminals.size(); ++index) {
+    for (const CtMonitor* ct : monitor.list_cts(index)) {
+      if (const std::optional<std::size_t> core = ct->get_suspected_open_core()) {
+        snapshot.suspected_open_cores.push_back({config_.terminals[index].id, *core == 1});
+      }
+    }
+  }
+}
+
+void MeasurementState::restore_snapshot(const SubstationSnapshot& snapshot) {
+  monitor.restore_suspect_bays(snapshot.suspect_bays);
+  for (const auto& [terminal, is_second_core] : snapshot.suspected_open_cores) {
+    for (CtMonitor* ct : monitor.list_cts(find_terminal_index(config_, terminal))) {
+      ct->suspect_open_core(is_second_core ? 1 : 0);
+    }
+  }
+}
+
 }  // namespace wabp

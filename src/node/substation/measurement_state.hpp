@@ -31,6 +31,10 @@ class MeasurementState {
   /// Returns the latest tick of warm_up(), if it has taken any.
   std::optional<Tick> get_warm_up_tick() const { return warm_up_tick_; }
 
+  /// These two pass on the suspicions that may be older than a warm-up. Call the second after it.
+  void add_to_snapshot(SubstationSnapshot& snapshot);
+  void restore_snapshot(const SubstationSnapshot& snapshot);
+
   StationMonitor monitor;
   PersistenceInterlock interlock;
   CoreReporter core_reporter;

@@ -295,11 +295,11 @@ SubstationSnapshot Substation::make_preview() const {
 SubstationSnapshot Substation::make_snapshot() {
   SubstationSnapshot snapshot{.is_clock_good = station_.clock_monitor.is_good(),
                               .lockouts = station_.lockouts.make_snapshot(),
-                              .suspect_bays = station_.monitor.list_suspect_bays(),
                               .offset_margins = station_.far_end_monitor.make_snapshot(),
                               .last_tick = last_recorded_tick_,
                               .layout = get_layout(station_.config),
                               .records = copy_latest_records(kSnapshotTickCount)};
+  station_.measurements->add_to_snapshot(snapshot);
   for (const auto& member : members_) {
     member->add_to_snapshot(snapshot);
   }
@@ -319,7 +319,7 @@ void Substation::restore_snapshot(const SubstationSnapshot& snapshot) {
     return;
   }
   last_recorded_tick_ = std::max(last_recorded_tick_, snapshot.last_tick);
-  station_.monitor.restore_suspect_bays(snapshot.suspect_bays);
+  station_.measurements->restore_snapshot(snapshot);
   for (const auto& [tick, records] : snapshot.records) {
     if (records.size() == snapshot.layout.terminals.size()) {
       station_.history.store_records(tick, records);

@@ -32,10 +32,17 @@ struct SubstationSnapshot {
     Duration margin{};
   };
 
+  struct OpenCore {
+    TerminalId terminal{};
+    bool is_second_core = false;
+  };
+
   bool is_clock_good = false;
   std::vector<LockoutState> lockouts;
   /// The breakers of the bays that may have been transferred to another busbar without a change of their inputs.
   std::vector<TerminalId> suspect_bays;
+  /// See CtMonitor::get_suspected_open_core().
+  std::vector<OpenCore> suspected_open_cores;
   std::vector<OffsetMargin> offset_margins;
   std::vector<AreaState> areas;
   std::vector<SignedOrder> orders;

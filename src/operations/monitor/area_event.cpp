@@ -2,6 +2,7 @@
 
 #include <numbers>
 
+#include "common/core/recording_start.hpp"
 #include "common/core/terminal_ratings.hpp"
 #include "operations/history/audit_trail.hpp"
 #include "operations/history/entry_range.hpp"
@@ -45,10 +46,16 @@ void expand_recording(const RecordingEntry& entry, TickInterval range, std::map<
   }
 }
 
+Tick find_recording_start(const FaultHistory& fault) {
+  const ZoneConfig* zone = fault.catalog->find_zone(fault.window.zone);
+  return zone != nullptr ? get_zone_recording_start(*zone, fault.window) : get_recording_start(fault.window);
+}
+
 }  // namespace
 
 AreaEvent read_area_event(const std::vector<HistorySource>& sources, const FaultHistory& fault) {
-  const TickInterval range{fault.window.start - kEventLeadTime, fault.window.start + kEventLagTime};
+  const TickInterval range{std::min(fault.window.start - kEventLeadTime, find_recording_start(fault)),
+                           fault.window.start + kEventLagTime};
   AreaEvent event{
       .fault = fault,
       .range = range,
@@ -111,7 +118,7 @@ std::map<Tick, PrimarySample> expand_recordings(const AreaEvent& event, Terminal
 
 TickInterval find_record_range(const AreaEvent& event) {
   const Tick start = event.fault.window.start;
-  TickInterval range{get_recording_start(event.fault.window), start + kRecordingLagTime};
+  TickInterval range{find_recording_start(event.fault), start + kRecordingLagTime};
   const std::set<TerminalId> terminals = list_zone_terminals(event.fault);
   for (const SwitchingEntry& entry : event.switchings) {
     if (!entry.is_closed && entry.time < start + kMaxRecordingLength && terminals.contains(entry.terminal)) {

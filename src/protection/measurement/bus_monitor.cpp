@@ -105,6 +105,11 @@ std::optional<std::size_t> BusMonitor::find_failed_core(std::size_t terminal_ind
                                                         : std::nullopt;
 }
 
+CtMonitor* BusMonitor::find_ct(std::size_t terminal_index) {
+  const auto terminal = std::ranges::find(terminals_, terminal_index, &Terminal::index);
+  return has_two_cores_ && terminal != terminals_.end() ? &two_cores_.get_ct(terminal - terminals_.begin()) : nullptr;
+}
+
 std::optional<std::size_t> BusMonitor::find_rejected_core(std::size_t terminal_index) const {
   const auto terminal = std::ranges::find(terminals_, terminal_index, &Terminal::index);
   return has_two_cores_ && terminal != terminals_.end() ? two_cores_.find_rejected_core(terminal - terminals_.begin())

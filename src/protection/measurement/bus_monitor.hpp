@@ -35,6 +35,8 @@ class BusMonitor {
   void prefetch_state() const;
   /// Returns nothing for a terminal of another bus section.
   std::optional<std::size_t> find_failed_core(std::size_t terminal_index) const;
+  /// Returns nullptr for a terminal of another bus section, and in one with single cores.
+  CtMonitor* find_ct(std::size_t terminal_index);
   /// See CtMonitor::find_rejected_core().
   std::optional<std::size_t> find_rejected_core(std::size_t terminal_index) const;
   /// Returns the reading of that terminal's core in use. `measurement` must be the latest, and valid for the section.

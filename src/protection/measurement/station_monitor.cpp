@@ -210,6 +210,16 @@ std::optional<std::size_t> StationMonitor::find_failed_core(std::size_t terminal
   return std::nullopt;
 }
 
+std::vector<CtMonitor*> StationMonitor::list_cts(std::size_t terminal_index) {
+  std::vector<CtMonitor*> cts;
+  for (BusMonitor& bus : buses_) {
+    if (CtMonitor* ct = bus.find_ct(terminal_index)) {
+      cts.push_back(ct);
+    }
+  }
+  return cts;
+}
+
 std::optional<std::size_t> StationMonitor::find_rejected_core(std::size_t terminal_index) const {
   for (const BusMonitor& bus : buses_) {
     if (const std::optional<std::size_t> core = bus.find_rejected_core(terminal_index)) {

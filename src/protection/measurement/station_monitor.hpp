@@ -56,6 +56,8 @@ class StationMonitor {
 
   /// Returns the index of the core of SubstationConfig::terminals[`terminal_index`] that has failed, if one has.
   std::optional<std::size_t> find_failed_core(std::size_t terminal_index) const;
+  /// Returns the terminal's monitor in each bus section that compares its two cores. Allocates.
+  std::vector<CtMonitor*> list_cts(std::size_t terminal_index);
   /// See CtMonitor::find_rejected_core().
   std::optional<std::size_t> find_rejected_core(std::size_t terminal_index) const;
   /// Returns the monitor that updates the terminal's record; see Measurement::get_terminal_bus().

@@ -234,11 +234,36 @@ TEST(EventReport, CoreThatOnlyAFaultShowsToBeOpenIsNotRecordedAndKeepsItsAlarm) 
     const auto samples =
         expand_recordings(event, member.terminal, {harness.inception + 30ms, harness.inception + 31ms});
     EXPECT_GT(get_max_magnitude(samples.begin()->second.currents_a), 500) << failed_core;
+    const auto has_alarm = [&] {
+      SubstationStatus own_status;
+      dynamic_cast<Substation&>(*host.process).fill_status(own_status);
+      return own_status.alarms.contains(Alarm::bad_measurement);
+    };
     harness.replace_node(host.id);
-    SubstationStatus replacement_status;
-    dynamic_cast<Substation&>(*host.process).fill_status(replacement_status);
-    EXPECT_THAT(replacement_status.alarms.contains(Alarm::bad_measurement),
-                has_known_bug("a reload forgets a core that only a fault has shown to be open", true, false));
+    EXPECT_TRUE(has_alarm());
+    harness.kill_node(host.id);
+    harness.start_node(host.id);
+    harness.run_for(1500ms);
+    EXPECT_THAT(has_alarm(),
+                has_known_bug("a restart forgets a core that only a fault has shown to be open", true, false));
+  }
+}
+
+TEST(EventReport, RecordOfADeadStationBeginsBeforeItsFaultAtTheLongestDelay) {
+  RecordedFault harness(
+      "element = 'bus'\ntype = 'abc'\nresistance_ohm = 0\nlocal_clear_ms = 1400\nname = 'f'\n"
+      "[protection]\ndead_station_delay_ms = 1000\n");
+  harness.kill_node(get_terminal(harness.plan, harness.grid.find_fault_terminal("f", 0ms).value()).substation);
+  harness.run_for(6s);
+  int row_index = 0;
+  while (harness.read_event(row_index).fault.window.stage != kDeadStationStage) {
+    ++row_index;
+  }
+  const AreaEvent event = harness.read_event(row_index);
+  const TickInterval range = find_record_range(event);
+  EXPECT_LE(range.from, harness.inception - 40ms);
+  for (const ZoneTerminal& breaker : event.fault.catalog->find_zone(event.fault.window.zone)->breakers) {
+    EXPECT_EQ(std::ssize(expand_recordings(event, breaker.terminal, range)), (range.until - range.from).count());
   }
 }
 

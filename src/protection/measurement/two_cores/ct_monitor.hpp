@@ -50,6 +50,12 @@ class CtMonitor {
   std::optional<std::size_t> find_failed_core() const;
   /// Returns the core that is not preferred in the present disagreement, or else the failed one.
   std::optional<std::size_t> find_rejected_core() const;
+  /// These two pass on the core that has missed a current, which a replacement's measurements may not show.
+  std::optional<std::size_t> get_suspected_open_core() const { return suspected_open_core_; }
+  void suspect_open_core(std::size_t index) {
+    suspected_open_core_ = index;
+    failed_phases_.set();
+  }
 
   /// Returns the phases in which both cores have read the same current for a cycle, apart from its sign.
   PhaseSet find_matching_phases() const;

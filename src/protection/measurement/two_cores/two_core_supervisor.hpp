@@ -41,6 +41,7 @@ class TwoCoreSupervisor {
   /// Returns the measurement with the reading of the preferred core. It has a second core while the two disagree.
   const TerminalMeasurement& get_reading(std::size_t position) const { return terminals_[position].reading; }
   std::optional<std::size_t> find_failed_core(std::size_t position) const;
+  CtMonitor& get_ct(std::size_t position) { return cts_[position]; }
   std::optional<std::size_t> find_rejected_core(std::size_t position) const;
   /// Completes `input`.
   void update_record(std::size_t position, TerminalInput& input, TerminalMonitor& monitor, TerminalRecord& record);
