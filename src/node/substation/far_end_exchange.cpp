@@ -88,33 +88,37 @@ void FarEndExchange::send_due_records(Tick tick, const UrgencyDetector& urgencie
   for (LocalEnd& end : local_ends_) {
     const Duration pause = std::chrono::abs(tick - end.last_sent_tick);
     const bool is_urgent = urgencies.get_urgency(end.terminal_index) >= Urgency::urgent;
-    if (!end.is_requested(tick) && !(is_urgent && pause >= kUnsolicitedInterval)) {
-      continue;
+    if (end.is_requested(tick) || (is_urgent && pause >= kUnsolicitedInterval)) {
+      send_block(end, tick, is_urgent, history, sender, now);
     }
-    end.last_sent_tick = tick;
-    // The far end may have lost every optional block.
-    const bool is_first = pause > kUnsolicitedInterval ||
-                          (end.is_requested(tick) && std::chrono::abs(tick - end.last_required_tick) > kRelayInterval);
-    const int tick_count = is_first ? kFirstBlockTickCount : kLaterBlockTickCount;
-    const Message message = FarEndRecord{tick, encode_latest_records(history, end.terminal_index, tick, tick_count)};
-    // The direct path may be losing datagrams, or may have fallen with the faulted line.
-    const bool is_relayed = end.is_requested(tick) && !end.relays.empty() &&
-                            (is_urgent || std::chrono::abs(tick - end.last_relayed_tick) >= kRelayInterval);
-    end.last_relayed_tick = is_relayed ? tick : end.last_relayed_tick;
-    const bool is_required =
-        end.is_requested(tick) && std::chrono::abs(tick - end.last_required_tick) >= kRelayInterval;
-    end.last_required_tick = is_required ? tick : end.last_required_tick;
-    for (const NodeId destination : end.destinations) {
-      if (is_required) {
-        sender.send_message(destination, message, now);
-      } else {
-        // Unsolicited records from all neighbors can fill the link of a large substation.
-        sender.send_optional_message(destination, message,
-                                     end.is_requested(tick) ? TrafficClass::critical : TrafficClass::routine, now);
-      }
-      if (is_relayed) {
-        sender.relay_last_datagram(end.relays[end.relayed_count++ % end.relays.size()], now);
-      }
+  }
+}
+
+void FarEndExchange::send_block(LocalEnd& end, Tick tick, bool is_urgent, const RecordHistory& history,
+                                MessageSender& sender, Timestamp now) {
+  const Duration pause = std::chrono::abs(tick - end.last_sent_tick);
+  end.last_sent_tick = tick;
+  // The far end may have lost every optional block.
+  const bool is_first = pause > kUnsolicitedInterval ||
+                        (end.is_requested(tick) && std::chrono::abs(tick - end.last_required_tick) > kRelayInterval);
+  const int tick_count = is_first ? kFirstBlockTickCount : kLaterBlockTickCount;
+  const Message message = FarEndRecord{tick, encode_latest_records(history, end.terminal_index, tick, tick_count)};
+  // The direct path may be losing datagrams, or may have fallen with the faulted line.
+  const bool is_relayed = end.is_requested(tick) && !end.relays.empty() &&
+                          (is_urgent || std::chrono::abs(tick - end.last_relayed_tick) >= kRelayInterval);
+  end.last_relayed_tick = is_relayed ? tick : end.last_relayed_tick;
+  const bool is_required = end.is_requested(tick) && std::chrono::abs(tick - end.last_required_tick) >= kRelayInterval;
+  end.last_required_tick = is_required ? tick : end.last_required_tick;
+  for (const NodeId destination : end.destinations) {
+    if (is_required) {
+      sender.send_message(destination, message, now);
+    } else {
+      // Unsolicited records from all neighbors can fill the link of a large substation.
+      sender.send_optional_message(destination, message,
+                                   end.is_requested(tick) ? TrafficClass::critical : TrafficClass::routine, now);
+    }
+    if (is_relayed) {
+      sender.relay_last_datagram(end.relays[end.relayed_count++ % end.relays.size()], now);
     }
   }
 }

@@ -75,6 +75,8 @@ class FarEndExchange {
     std::array<TerminalRecord, kMaxBlockTickCount> records{};
   };
 
+  static void send_block(LocalEnd& end, Tick tick, bool is_urgent, const RecordHistory& history, MessageSender& sender,
+                         Timestamp now);
   void extend_sending(ZoneId zone, Timestamp deadline);
   static bool store_records(FarEnd& end, const FarEndRecord& message);
   /// Follows the differential of `zone`, whose far terminal `far_record` of `tick` has just arrived.
