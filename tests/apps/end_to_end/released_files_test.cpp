@@ -30,6 +30,16 @@ class ReleasedFilesTest : public OperatorTest {
     }
   }
 
+  static double find_largest_current_pu(const nlohmann::json& explanation) {
+    double current_pu = 0;
+    for (const nlohmann::json& frame : explanation["frames"]) {
+      for (const char* key : {"ia_pu", "ib_pu", "ic_pu"}) {
+        current_pu = std::max(current_pu, frame[key].get<double>());
+      }
+    }
+    return current_pu;
+  }
+
   template <class NodeConfig>
   static void expect_appendable_log(const NodeConfig& config, const RuntimeConfig& runtime, std::size_t entry_count) {
     std::vector<LogEntry> entries = read_log(runtime.data_directory).entries;
@@ -62,8 +72,16 @@ TEST_F(ReleasedFilesTest, QueriesGiveTheReleasedAnswers) {
                     [](const nlohmann::json& row) { return std::pair(row["time"], row["zone_id"]); });
   expect_same_values(query_run({"decisions"}), expected);
   expect_same_values(query_run({"audit"}), read_json("expected/audit.json"));
-  for (const nlohmann::json& explanation : read_json("expected/explanations.json")) {
-    expect_same_values(query_run({"explain", explanation["id"]}), explanation);
+  for (nlohmann::json explanation : read_json("expected/explanations.json")) {
+    const nlohmann::json actual = query_run({"explain", explanation["id"]});
+    if (actual["outcome"] == "refused") {
+      // That release showed a refusal's first tick, not its strongest.
+      EXPECT_GE(find_largest_current_pu(actual), find_largest_current_pu(explanation)) << explanation["id"];
+      for (nlohmann::json& frame : explanation["frames"]) {
+        frame = {{"terminal", frame["terminal"]}, {"direction", frame["direction"]}, {"since_ms", frame["since_ms"]}};
+      }
+    }
+    expect_same_values(actual, explanation);
     run_program({"wabp", "explain", explanation["id"], get_path("run"), "--csv"});
     EXPECT_THAT(read_output(), testing::HasSubstr(explanation["id"].dump()));
   }
