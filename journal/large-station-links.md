@@ -64,7 +64,8 @@ A limit of 1 or 4 ms instead of 2 changed no outcome. The other thresholds were 
 | `storm --unlimited` | 0.7.0 | 300 | 0 | 13.7 / 17.9 | 78.7 |
 | | Now | 300 | 0 | 13.7 / 18.0 | 81.6 |
 
-On seeds 1000 to 1039, `hub` had 1,000 of 1,000 faults on time and no healthy refusal, after 16.6 / 29.3 ms.
+On seeds 1000 to 1039, `hub` had 1,000 of 1,000 faults on time and no healthy refusal, after 16.6 / 29.3 ms. On seeds 1000 to 1011, `storm` had 1,200 of 1,200 and none, after 14.3 / 20.1 ms.
+Both ran on the change "Protect large stations on the required link and through a reload", before it was merged with the changes to clocks.
 
 **The cost** is on fast links, which deliver both the periodic and the sparse frames: 4% more into a master in a storm, and 18% from the hub's small area.
 
@@ -72,4 +73,6 @@ On seeds 1000 to 1039, `hub` had 1,000 of 1,000 faults on time and no healthy re
 
 - On 10 Mbit/s, a master has only 60 ticks a second of most terminals of a station with over about 40, so its traces are coarse there. The substation's own recordings are complete.
 - The far ends do not know how large their neighbor is, so up to 40 Mbit/s still arrive for 8 ms. The router drops them, with the heartbeats of that time.
+- With real processes, a hub of 128 terminals, its 7 neighbors, both masters and the grid simulator on three busy cores made a line fault late in 3 of 8 runs; that also happened before this change. In the one run
+  that was read, the hub's interlock had not confirmed it 13 ms after the command, and the area had two handovers meanwhile. Such faults are on time in the simulator, so I take it for a lack of CPU. It was not profiled.
 - The rate counts a substation's terminals once, although a tie line's end also goes to a second pair of masters.

@@ -29,7 +29,8 @@ Real processes on three cores of a machine whose load average was over 70, with 
 | | Faults at a takeover, ms from inception | The faults before them |
 |---|---|---|
 | 0.7.0, as its tester measured it | Five or six at 29 to 47 | About 8 |
-| Now, three runs | 8 to 11, except one at 16 and one at 15 | 8 to 13, and one late |
+| Now, four runs | 8 to 13, except one at 16 and one at 15 | 8 to 13, and one late |
 
 A preloaded library timed eleven takeovers, in ms after the old process's last wait: the snapshot was sent after 0.9 to 1.6, the new socket bound after 2.4 to 3.7, and the new loop waited first after 3.7 to 6.0.
-The aim is 5 ms. What remains is the snapshot's records, the last 10 ticks of the warm-up, and the construction of the log's threads and of the areas' state.
+Eleven more took 3.9 to 6.2. The aim is 5 ms, and no idle machine was measured. With 192 terminals, the testbed could not start its ten nodes on those three cores.
+ What remains is the snapshot's records, the last 10 ticks of the warm-up, and the construction of the log's threads and of the areas' state.
