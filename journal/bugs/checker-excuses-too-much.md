@@ -12,3 +12,6 @@ Each test of `checker.ExcessExemptions` plants a violation, and adds a condition
 | The same, under a wrong clock | A refusal whose date fits two faults reports one: the first without another report |
 | Refusals of healthy zones | A stall of 19 ms, not of any length. One lost datagram on a master's path still excuses a refusal that coverage supersedes |
 | An epoch that is ahead of its clock | That a master's clock fell back, or got ahead of its peer's, by more than the error bound. The checker no longer calls the protocol's `is_from_future()` |
+
+**What the narrower rules then showed.** From seed 480000, in areas of 7 to 9 substations: 100 runs of `mixed`, 30 each of `staggered_steps`, `classic`, `backup_duty` and `consecutive_faults`, and 10 of `dead_station`.
+One had a violation, [a reclose without a row](reclose-shares-a-refusal-for-bad-quality.md). `mixed` 480010 refuses its final fault with one-core CTs, as it did before. The 60 runs of `mixed` from seed 1 had none.

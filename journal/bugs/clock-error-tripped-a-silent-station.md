@@ -12,3 +12,6 @@ error of the load angle, and the first sum only that of the clocks. An end witho
 Bounding the rotation from the difference of the voltages' angles was rejected: it cannot tell a load angle from a clock error, so it would refuse loaded stations.
 
 **Test.** `DeadStationRule.NoClockErrorOfAFarEndTurnsAThroughFaultIntoATrip`, for every whole degree.
+
+**Cost.** None seen, with the correction for slip: in 10 runs of `dead_station` from seed 480000, 95 of 100 stages were on time against 98 with release 0.7.0, and a build without these two changes refused the same three. Those have a saturating CT, and
+were lost with an earlier change. The rule of lines, buses and transformers is unchanged, so its sweeps were not repeated.

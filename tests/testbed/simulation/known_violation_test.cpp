@@ -57,6 +57,16 @@ TEST(BackupDutyCampaign, WeakFaultOnAnOpenEndedLineHasARow) {
   EXPECT_THAT(run.failures, testing::IsEmpty());
 }
 
+// See journal/bugs/reclose-shares-a-refusal-for-bad-quality.md.
+TEST(KnownViolations, RecloseWithinAWindowThatIsRefusedForBadQualityHasItsOwnRow) {
+  const CampaignRun run =
+      execute_campaign_run({.failure_class = FailureClass::consecutive_faults, .area_sizes = std::array{7, 8}}, 480007);
+  EXPECT_THAT(run.failures, has_known_bug("a reclose shares the refusal of its fault", testing::IsEmpty(),
+                                          testing::ElementsAre(
+                                              "P4: the reclose stage of the fault on bus s0002 138kV at 10094.000 ms "
+                                              "was neither decided nor refused")));
+}
+
 TEST(KnownViolations, ReturnOfAFaultWhoseBeginningAMasterMissedIsNoClearance) {
   const CampaignRun run = execute_campaign_run(
       {.failure_class = FailureClass::backup_duty, .area_sizes = std::array{5, 8}, .one_core_percent = 100}, 850505);
