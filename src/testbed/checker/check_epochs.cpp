@@ -1,4 +1,5 @@
 #include <map>
+#include <set>
 #include <utility>
 
 #include "common/wire/endpoint.hpp"
@@ -51,6 +52,7 @@ void check_claimed_epochs(const RunAnalysis& analysis, Report& report) {
     claims.emplace(analysis.get_timeline(claim.master).to_true_time(claim.from, claim.first_sent_at), &claim);
   }
   std::map<AreaId, const AuthorityClaim*> previous_claims;
+  std::set<std::pair<AreaId, Epoch>> claimed_epochs;
   for (const auto& entry : claims) {
     const AuthorityClaim& claim = *entry.second;
     const AuthorityClaim* previous = std::exchange(previous_claims[claim.area], &claim);
@@ -59,8 +61,12 @@ void check_claimed_epochs(const RunAnalysis& analysis, Report& report) {
           {Promise::p5, fmt::format("{} claimed epoch {} at {}, {}", analysis.get_node_name(claim.master),
                                     to_underlying(claim.epoch), analysis.format_time(claim.from), defect)});
     };
+    // A master whose clock is ahead begins its term early in true time, while its peer continues the preceding one.
+    const bool continues_earlier_term = !claimed_epochs.emplace(claim.area, claim.epoch).second &&
+                                        previous->master != claim.master && claim.from < previous->from;
     // check_authority() judges claims that overlap.
-    if (previous != nullptr && claim.epoch < previous->epoch && entry.first > previous->last_sent_at) {
+    if (previous != nullptr && claim.epoch < previous->epoch && entry.first > previous->last_sent_at &&
+        !continues_earlier_term) {
       report_violation(fmt::format("after the higher epoch {}", to_underlying(previous->epoch)));
     } else if (is_ahead_of_clock(analysis, claim)) {
       report_violation("which is ahead of its clock");
