@@ -57,9 +57,13 @@ void check_stated_deadlines(const RunAnalysis& analysis, const IndexedWindow& wi
     Timestamp latest = *find_stated_evidence_time(analysis, window, command->master);
     const auto delivery = find_evidence_delivery(analysis, window, command->master, command->evidence_tick);
     // A master drops a frame that is too far ahead of its own clock, and may then decide on its peer's evidence.
-    const bool is_plausible = delivery && command->evidence_tick <= *delivery + timeline.get_clock_offset(*delivery) +
-                                                                        FrameTrace::kMaxTickLead;
-    if (is_plausible && is_delivery_binding(analysis, *command, span)) {
+    const auto is_too_far_ahead = [&](const ZoneTerminal& member) {
+      return analysis.get_timeline(member.substation).get_clock_offset(span.until) -
+                 timeline.get_clock_offset(span.until) >
+             FrameTrace::kMaxTickLead;
+    };
+    if (delivery && std::ranges::none_of(analysis.get_zone(window.first.zone).terminals, is_too_far_ahead) &&
+        is_delivery_binding(analysis, *command, span)) {
       latest = std::min(latest, analysis.get_latest_arrival(*delivery));
     }
     const Timestamp stated = to_true_evidence_time(analysis, window, command->master, command->evidence_tick,
