@@ -1,11 +1,13 @@
 #pragma once
 
 #include <httplib.h>
+#include <netinet/in.h>
 #include <boost/algorithm/string/split.hpp>
 #include <nlohmann/json.hpp>
 #include <regex>
 
 #include "apps/end_to_end/program_test.hpp"
+#include "platform/runtime/socket_option.hpp"
 #include "support/browser.hpp"
 
 namespace wabp {
@@ -20,6 +22,29 @@ inline std::string wait_for_match(const TemporaryDirectory& directory, const std
   }
   return match[1];
 }
+
+/// Keeps a TCP port of IPv4 and IPv6 from every socket but a listener that names it and sets SO_REUSEADDR.
+class TcpPortReservation {
+ public:
+  TcpPortReservation() {
+    const int ipv6_descriptor = ::socket(AF_INET6, SOCK_STREAM | SOCK_CLOEXEC, 0);
+    const bool has_ipv6 = ipv6_descriptor >= 0;
+    socket_ = FileDescriptor(has_ipv6 ? ipv6_descriptor : ::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+    // With the wildcard address, this also has the layout of a sockaddr_in.
+    sockaddr_in6 address{.sin6_family = static_cast<sa_family_t>(has_ipv6 ? AF_INET6 : AF_INET)};
+    socklen_t size = sizeof address;
+    set_socket_option(socket_, SOL_SOCKET, SO_REUSEADDR, 1);
+    check_system_call(::bind(socket_.get(), reinterpret_cast<sockaddr*>(&address), size), "bind");
+    check_system_call(::getsockname(socket_.get(), reinterpret_cast<sockaddr*>(&address), &size), "getsockname");
+    port_ = ntohs(address.sin6_port);
+  }
+
+  std::uint16_t get_port() const { return port_; }
+
+ private:
+  FileDescriptor socket_;
+  std::uint16_t port_ = 0;
+};
 
 /// Controls headless Chromium through ChromeDriver. Both run on the host's clock.
 class WebDriver {
@@ -78,9 +103,11 @@ class WebDriver {
   }
 
   TemporaryDirectory directory_;
-  ChildProcess driver_ =
-      ChildProcess::spawn_program({.arguments = {"/usr/bin/env", "--unset=LD_PRELOAD", "chromedriver", "--port=0"},
-                                   .output_file = directory_.get_path() / "driver.log"});
+  /// With port 0, ChromeDriver takes a free IPv6 port, and exits if that port is in use for IPv4.
+  TcpPortReservation port_;
+  ChildProcess driver_ = ChildProcess::spawn_program(
+      {.arguments = {"/usr/bin/env", "--unset=LD_PRELOAD", "chromedriver", fmt::format("--port={}", port_.get_port())},
+       .output_file = directory_.get_path() / "driver.log"});
   std::optional<httplib::Client> client_;
   std::string session_path_ = "/session";
 };
