@@ -8,6 +8,7 @@
 send would lose trips that a retransmission delivers in time. The breaker-failure timer no longer starts after a failed send: once the link had
 returned, it would have tripped the bus for a breaker that never got a signal.
 
-**Cost.** A breaker that sticks after a retransmitted trip has no stage. That trip reads `late`, so its fault is already left to local relays.
+That left a breaker that sticks after a retransmitted trip without a stage, as a reviewer (a model) pointed out. The executor now keeps the trip until its deadline, and
+starts the timer once the driver reports that a frame has carried it. The row still reads `late`.
 
 **Tests.** `UnsentTripTest` and `TripOutputFailureTimer`.

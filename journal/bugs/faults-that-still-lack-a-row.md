@@ -11,7 +11,6 @@
 | Without a position input, a stuck breaker whose current returns after 80 ms gets no stage | Its readings equal those of a reclose. The zone gets a new row and a new timer | `protection.BreakerMonitorTest.CurrentThatReturnsAtAnUnchangedVoltageWithoutAPositionIsSuspected` |
 | A stuck pole that the trip did not name, or that nothing confirms, is refused | An external fault in a single-pole dead time, or one failed core, gives the same readings | `protection.BreakerMonitorTest.StuckPoleFailsAlthoughTheTripDidNotNameItsPhase`, `replay.CoresAndMetering/BreakerFailureTest.StuckBreakerFails/0` |
 | A stuck pole under twice the load above 0.7 pu has no stage | It [reads as a single-pole clearing](loaded-line-hid-a-stuck-breaker.md), so a fix needs more than the local currents and voltages | `area.MissingRow.StuckPolesUnderTwiceTheLoadAreSuspected` |
-| A breaker that sticks after a retransmitted trip has no stage | A [failed send](failed-trip-sent-after-window.md) starts no timer | `area.MissingRow.BreakerThatSticksAfterARetransmittedTripHasAStage` |
 | Only the substation reports a weak fault within a loss of frames | The master [keeps no candidate](fault-that-vanishes-unobserved.md) | `area.MissingRow.MastersRefuseAWeakFaultWithinALossOfFrames` |
 
 **Not reproduced, so without a test:** a fault just after a [withheld pulse](../persistence-interlock.md) shares its row. In `AreaHarness`, the first 3 ms of a line fault's measurements served as the pulse,

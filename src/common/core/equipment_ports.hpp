@@ -35,6 +35,8 @@ class BreakerDriver {
   virtual bool has_failed_output() const { return false; }
   /// Withdraws the latest trip of `breaker` unless a retransmission carries it by `deadline`. Never blocks.
   virtual void set_send_deadline(TerminalId /*breaker*/, Timestamp /*deadline*/) {}
+  /// Returns whether a retransmission has carried the latest trip of `breaker`, whose first signal could not be sent.
+  virtual bool has_sent_trip(TerminalId /*breaker*/) const { return false; }
   /// Tells equipment that publishes timestamps whether the substation trusts its clock. Never blocks.
   virtual void set_clock_state(bool /*is_good*/) {}
 };

@@ -14,6 +14,8 @@ namespace {
 
 /// An interlock that has examined no new tick for this long before the deadline was stalled, or its source was.
 constexpr Duration kMaxExaminationInterval = 3ms;
+/// After a longer stall, the breaker may have opened and reclosed since a retransmission.
+constexpr Duration kMaxSendReportDelay = 30ms;
 
 bool is_expiry(Verdict verdict) { return verdict == Verdict::past_deadline || verdict == Verdict::window_closed; }
 
@@ -67,6 +69,7 @@ CommandExecutor::CommandExecutor(StationServices& station, const AreaConfig& are
       executions_(zones.size()) {
   staged_decisions_.reserve(zones.size() * area.masters.size());
   held_commands_.reserve(zones.size() * area.masters.size());
+  unsent_trips_.reserve(station.config.terminals.size());
 }
 
 bool CommandExecutor::has_executed_since(Timestamp time) const {
@@ -198,6 +201,7 @@ void CommandExecutor::reject_waiting_command(HeldCommand& held, Verdict verdict,
 }
 
 void CommandExecutor::process_waiting_commands(Timestamp now) {
+  process_unsent_trips(now);
   for (HeldCommand& held : held_commands_) {
     const Tick tick = station_.interlock.get_last_tick();
     const std::uint64_t record_count = station_.far_ends.get_received_count();
@@ -219,6 +223,7 @@ void CommandExecutor::process_waiting_commands(Timestamp now) {
 }
 
 void CommandExecutor::reject_waiting_commands(Timestamp now) {
+  unsent_trips_.clear();
   for (HeldCommand& held : held_commands_) {
     if (!held.final_verdict) {
       reject_waiting_command(held, Verdict::bad_clock, now);
@@ -227,7 +232,8 @@ void CommandExecutor::reject_waiting_commands(Timestamp now) {
 }
 
 bool CommandExecutor::has_waiting_command() const {
-  return std::ranges::any_of(held_commands_, [](const HeldCommand& held) { return !held.final_verdict; });
+  return !unsent_trips_.empty() ||
+         std::ranges::any_of(held_commands_, [](const HeldCommand& held) { return !held.final_verdict; });
 }
 
 CommandEntry CommandExecutor::make_entry(const Issuance& issuance, const ProvenDecision& content, Timestamp now) const {
@@ -340,14 +346,16 @@ Verdict CommandExecutor::trip_breakers(const ZoneConfig& zone, const ZoneSetting
       has_tripped = true;
       station_.breaker_driver.trip_breaker(breaker.terminal, now);
       station_.lockouts.on_trip(breaker.terminal);
-      // A breaker that got no signal has not failed, so its timer does not start.
+      const TripSignal signal{breaker.terminal, content.decision.window, find_faulted_phases(zone, evidence),
+                              content.decision.breakers.size() < zone.breakers.size(), last_timely_time};
+      // A breaker that got no signal has not failed, so its timer waits for a retransmission.
       if (station_.breaker_driver.has_failed_output()) {
         has_failed = true;
         station_.breaker_driver.set_send_deadline(breaker.terminal, last_timely_time);
+        std::erase_if(unsent_trips_, [&](const TripSignal& other) { return other.breaker == signal.breaker; });
+        unsent_trips_.push_back(signal);
       } else {
-        station_.recorder.on_trip_signal(breaker.terminal);
-        station_.monitor.on_trip(breaker.terminal, content.decision.window, now, find_faulted_phases(zone, evidence),
-                                 content.decision.breakers.size() < zone.breakers.size());
+        on_trip_sent(signal, now);
       }
     }
   }
@@ -361,6 +369,22 @@ Verdict CommandExecutor::trip_breakers(const ZoneConfig& zone, const ZoneSetting
     return is_withheld ? Verdict::isolated : Verdict::executed;
   }
   return has_tripped ? Verdict::partly_blocked : Verdict::blocked;
+}
+
+void CommandExecutor::on_trip_sent(const TripSignal& signal, Timestamp now) {
+  station_.recorder.on_trip_signal(signal.breaker);
+  station_.monitor.on_trip(signal.breaker, signal.window, now, signal.phases, signal.is_partial);
+}
+
+void CommandExecutor::process_unsent_trips(Timestamp now) {
+  std::erase_if(unsent_trips_, [&](const TripSignal& signal) {
+    now = station_.endpoint.read_time(now);
+    if (now > signal.send_deadline + kMaxSendReportDelay || !station_.breaker_driver.has_sent_trip(signal.breaker)) {
+      return now > signal.send_deadline;
+    }
+    on_trip_sent(signal, now);
+    return true;
+  });
 }
 
 void CommandExecutor::report_command(const CommandEntry& entry) {

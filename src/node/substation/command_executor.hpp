@@ -31,7 +31,8 @@ class CommandExecutor {
   /// Releases the staged decisions whose epoch is held at `now`, and drops those that are executed or expired.
   void process_staged_decisions(Timestamp now);
   void discard_staged_decisions() { staged_decisions_.clear(); }
-  /// Executes the waiting commands that the interlock permits, and rejects those that are no longer valid.
+  /// Executes the waiting commands that the interlock permits, and rejects those that are no longer valid. Starts the
+  /// breaker-failure timers of the trips that the driver has retransmitted.
   void process_waiting_commands(Timestamp now);
   /// Call at a clock fault, after which their deadlines mean nothing.
   void reject_waiting_commands(Timestamp now);
@@ -71,6 +72,15 @@ class CommandExecutor {
     std::optional<Verdict> final_verdict;
   };
 
+  /// What the breaker-failure timer of a trip needs.
+  struct TripSignal {
+    TerminalId breaker{};
+    Window window;
+    TripPhases phases;
+    bool is_partial = false;
+    Timestamp send_deadline;
+  };
+
   std::optional<std::size_t> find_zone_index(ZoneId zone) const;
   const TargetResult* find_execution(const Window& window) const;
   /// Returns true if the staged decision is no longer needed.
@@ -92,6 +102,8 @@ class CommandExecutor {
   Verdict verify_command(const ProvenDecision& content, Timestamp now, Evidence& evidence) const;
   Verdict trip_breakers(const ZoneConfig& zone, const ZoneSettings& settings, const ProvenDecision& content,
                         const Evidence& evidence, Timestamp now, Timestamp last_timely_time);
+  void on_trip_sent(const TripSignal& signal, Timestamp now);
+  void process_unsent_trips(Timestamp now);
   /// Checks the invariants of a command that has passed every verification, before it trips anything.
   void check_execution(const ZoneConfig& zone, const ProvenDecision& content, const Evidence& evidence,
                        Timestamp now) const;
@@ -111,6 +123,8 @@ class CommandExecutor {
   /// At most one for each zone and master.
   std::vector<ProvenDecision> staged_decisions_;
   std::vector<HeldCommand> held_commands_;
+  /// The trips whose first signal could not be sent, at most one for each breaker.
+  std::vector<TripSignal> unsent_trips_;
   VerdictCounts verdict_counts_{};
   // Monotonic times.
   Duration invalid_command_alarm_end_ = Duration::min();

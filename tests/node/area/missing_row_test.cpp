@@ -28,32 +28,6 @@ TEST(MissingRow, StuckPolesUnderTwiceTheLoadAreSuspected) {
   EXPECT_THAT(is_suspected(1.8), has_known_bug("a stuck pole under twice the load has no stage", true, false));
 }
 
-TEST(MissingRow, BreakerThatSticksAfterARetransmittedTripHasAStage) {
-  const auto has_failure_stage = [](bool does_first_send_fail) {
-    AreaHarness harness(
-        "[[event]]\nat_ms = 100\naction = 'fault'\nname = 'f'\nstuck_breaker = true\nlocal_clear_ms = 400\n");
-    for (const NodeId substation : harness.area.substations) {
-      AreaHarness::Host& host = harness.get_host(substation);
-      host.is_trip_output_down = does_first_send_fail;
-      // Host::trip_breaker() sets `stalled_until`. The output recovers at the next tick, within the trip's deadline.
-      host.alter_measurement = [&host](const Measurement& /*measurement*/) {
-        host.is_trip_output_down = host.is_trip_output_down && host.stalled_until == Timestamp{};
-      };
-    }
-    harness.run_for(1500ms);
-    const auto is_stage = [&](const Window& window) {
-      return harness.plan.zones.at(to_underlying(window.zone)).kind == ZoneKind::breaker_failure;
-    };
-    const auto outcomes = harness.read_entries<OutcomeEntry>(harness.get_holder());
-    EXPECT_EQ(std::ranges::count(outcomes, Outcome::late, &OutcomeEntry::outcome) > 0, does_first_send_fail);
-    return std::ranges::any_of(outcomes, is_stage, &OutcomeEntry::window) ||
-           std::ranges::any_of(harness.read_entries<RefusalEntry>(harness.get_holder()),
-                               [&](const RefusalEntry& entry) { return is_stage(entry.refusal.window); });
-  };
-  EXPECT_TRUE(has_failure_stage(false));
-  EXPECT_THAT(has_failure_stage(true), has_known_bug("a retransmitted trip starts no failure timer", true, false));
-}
-
 /// Makes the substations of `harness` measure the grid's state before `inception` again from `end` on.
 void truncate_fault(AreaHarness& harness, Timestamp inception, Timestamp end) {
   for (const NodeId substation : harness.area.substations) {

@@ -78,5 +78,28 @@ TEST(TripOutputFailureTimer, StartsOnlyForABreakerThatGotItsSignal) {
   }
 }
 
+TEST(TripOutputFailureTimer, StartsWithARetransmissionThatPrecedesTheDeadline) {
+  for (const Duration outage : {2ms, 30ms}) {
+    AreaHarness harness("[[event]]\nat_ms = 100\naction = 'fault'\nstuck_breaker = true\nlocal_clear_ms = 400\n");
+    for (const NodeId substation : harness.area.substations) {
+      AreaHarness::Host& host = harness.get_host(substation);
+      host.is_trip_output_down = true;
+      // Host::trip_breaker() sets `stalled_until` to the time of the trip.
+      host.alter_measurement = [&host, &harness, outage](const Measurement& /*measurement*/) {
+        if (host.stalled_until != Timestamp{} && harness.now >= host.stalled_until + outage) {
+          host.is_trip_output_down = false;
+          host.has_retransmitted_trips = true;
+        }
+      };
+    }
+    harness.run_for(1500ms);
+    const auto outcomes = harness.read_entries<OutcomeEntry>(harness.get_holder());
+    ASSERT_FALSE(outcomes.empty());
+    EXPECT_EQ(outcomes.front().outcome, Outcome::late);
+    EXPECT_EQ(std::ranges::any_of(outcomes, [](const OutcomeEntry& entry) { return entry.window.stage == 2; }),
+              outage == 2ms);
+  }
+}
+
 }  // namespace
 }  // namespace wabp

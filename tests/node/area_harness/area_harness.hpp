@@ -30,6 +30,7 @@ class AreaHarness {
     void set_lockout(TerminalId breaker, bool is_locked_out) override { lockouts[breaker] = is_locked_out; }
     bool has_lockout_output() const override { return true; }
     bool has_failed_output() const override { return is_trip_output_down; }
+    bool has_sent_trip(TerminalId /*breaker*/) const override { return has_retransmitted_trips; }
     Timestamp read_time(Timestamp time) const override { return std::max(time, stalled_until); }
     void test_breaker(TerminalId breaker, Timestamp /*time*/) override { harness.tested_breakers.push_back(breaker); }
     const Measurement* read_measurement(Timestamp time) override;
@@ -54,6 +55,8 @@ class AreaHarness {
     std::function<void(Measurement&)> alter_measurement;
     Measurement altered_measurement;
     bool is_trip_output_down = false;
+    /// What has_sent_trip() reports. No breaker receives such a trip.
+    bool has_retransmitted_trips = false;
     /// How many frames of each trip signal are lost. GooseTripDriver repeats it after 2 ms, and at doubling intervals.
     int lost_trip_frame_count = 0;
     std::map<TerminalId, bool> lockouts;

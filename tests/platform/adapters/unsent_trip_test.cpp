@@ -30,6 +30,9 @@ std::vector<Duration> list_trip_frame_times(Duration outage) {
   driver.set_send_deadline(TerminalId{8}, kUnsentTripTime + 15ms);
   for (; elapsed < 1s; elapsed += 1ms) {
     driver.process_events(kUnsentTripTime + elapsed);
+    if (elapsed < 50ms) {
+      EXPECT_EQ(driver.has_sent_trip(TerminalId{8}), !times.empty()) << to_milliseconds(elapsed) << " ms";
+    }
   }
   EXPECT_FALSE(driver.has_failed_output());
   return times;

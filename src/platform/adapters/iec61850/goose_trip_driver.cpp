@@ -168,6 +168,12 @@ void GooseTripDriver::set_send_deadline(TerminalId breaker, Timestamp deadline) 
   }
 }
 
+bool GooseTripDriver::has_sent_trip(TerminalId breaker) const {
+  const std::size_t index = std::ranges::find(breakers_, breaker) - breakers_.begin();
+  return index < breakers_.size() && trips_.pulse_ends[index] != kNoDeadline &&
+         trips_.pulse_ends[index] == trips_.sent_pulse_ends[index];
+}
+
 bool GooseTripDriver::Stream::expire_pulses(Duration monotonic_time) {
   bool has_changed = false;
   for (std::size_t index = 0; index < pulse_ends.size(); ++index) {

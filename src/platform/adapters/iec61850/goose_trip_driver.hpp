@@ -31,6 +31,7 @@ class GooseTripDriver final : public BreakerDriver, public Pollable {
   bool has_lockout_output() const override { return config_.lockout_gocb_ref.has_value(); }
   bool has_failed_output() const override { return has_failed_output_; }
   void set_send_deadline(TerminalId breaker, Timestamp deadline) override;
+  bool has_sent_trip(TerminalId breaker) const override;
   void set_clock_state(bool is_good) override { is_clock_good_ = is_good; }
 
   std::uint32_t get_st_num() const { return std::max(trips_.st_num, lockouts_.st_num); }
