@@ -8,7 +8,10 @@ clock was not read again.
 
 **Fix.** The executor reads the clock when it takes up a command, before each signal, and after the last. Once the deadline or the window
 has passed, it withholds the remaining signals, and its verdict is `interrupted`. The fault is then reported `late`.
-A stall between a reading and the system call still delays that one signal; no program can prevent it, but the record is now true.
+A stall between a reading and the system call still delays that one signal, but the record is now true.
+
+**Not built.** A timer signal at the deadline [could invalidate that send](../review-of-claimed-impossibilities.md), unless the stall is inside the kernel. The stall must begin within the microseconds
+in which the frame is encoded. Against that stand two system calls on every trip, and a timer that the testbed's elastic clock would have to scale, or a stalled host would cancel timely trips.
 
 **Cost.** Two clock readings for each command and one for each breaker.
 

@@ -7,6 +7,9 @@
 namespace wabp {
 namespace {
 
+/// TerminalRecord::has_bus_mismatch is held for 50 ms, and outlasts a fault's last idle tick by less than this.
+constexpr std::chrono::milliseconds kMaxMismatchLag = 68ms;
+
 /// Returns whether neither the fault rule nor the reporter of last resort has anything to report for `records`.
 bool is_proven_healthy(const ZoneConfig& zone, Tick tick, ZoneRecords records) {
   const RecordSummary summary(records);
@@ -69,13 +72,37 @@ std::optional<Window> IdleRecordHistory::find_fault_window(const ZoneConfig& zon
   return has_reportable_mismatch(zone.settings, as_span(records)) ? result.window : std::nullopt;
 }
 
-ZoneHealth IdleRecordHistory::evaluate_ticks(const ZoneConfig& zone, TickInterval& ticks) const {
+/// The substation gives a later fault another start.
+bool IdleRecordHistory::shows_decided_bus_fault(const ZoneConfig& zone, Tick tick, Tick decided_start) const {
+  const auto evaluate_tick = [&](Tick idle_tick) {
+    const auto records = find_zone_records(zone, idle_tick);
+    const RecordSummary summary(as_span(records));
+    return summary.has_usable_evidence() ? evaluate_zone(zone.id, zone.kind, zone.settings, idle_tick, summary)
+                                         : RuleResult{};
+  };
+  if (zone.kind != ZoneKind::bus) {
+    return false;
+  }
+  const Window window{zone.id, 1, decided_start};
+  if (const RuleResult result = evaluate_tick(tick); !result.is_healthy) {
+    return result.window == window;
+  }
+  for (Tick earlier = get_next_idle_tick(tick - kMaxMismatchLag); earlier < tick;
+       earlier = get_next_idle_tick(earlier)) {
+    if (evaluate_tick(earlier).window == window) {
+      return true;
+    }
+  }
+  return false;
+}
+
+ZoneHealth IdleRecordHistory::evaluate_ticks(const ZoneConfig& zone, Tick decided_start, TickInterval& ticks) const {
   for (Tick tick = get_next_idle_tick(ticks.from - 1ms); tick < ticks.until; tick = get_next_idle_tick(tick)) {
     const auto records = find_zone_records(zone, tick);
     if (records.empty()) {
       return ZoneHealth::awaiting_records;
     }
-    if (!is_proven_healthy(zone, tick, as_span(records))) {
+    if (!is_proven_healthy(zone, tick, as_span(records)) && !shows_decided_bus_fault(zone, tick, decided_start)) {
       return ZoneHealth::unproven;
     }
     ticks.from = tick + 1ms;

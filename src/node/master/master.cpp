@@ -345,7 +345,7 @@ void Master::on_refusal(const Refusal& refusal) {
   trace_recorder_.request_trace(
       *zone, refusal.window, get_window_close_time(refusal.window, zone->settings, config_.area.timing) - kTraceMargin);
   links_.on_sole_report(*zone, refusal.window);
-  refusals_.submit_refusal(*zone, refusal);
+  refusals_.submit_refusal(*zone, refusal, engine_.get_decided_start(*zone));
 }
 
 void Master::on_timer(const ClockReading& clock, Timestamp drained_until) {

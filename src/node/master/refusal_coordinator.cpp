@@ -174,12 +174,13 @@ bool RefusalCoordinator::may_refuse(const Window& window) const {
          (clock_.time > leader_term_start_ + config_.area.timing.command_deadline && is_announced(window));
 }
 
-void RefusalCoordinator::submit_refusal(const ZoneConfig& zone, const Refusal& refusal) {
+void RefusalCoordinator::submit_refusal(const ZoneConfig& zone, const Refusal& refusal, Tick decided_start) {
   const TimingSettings& timing = config_.area.timing;
   // The window started at least a window length and its zone's trip delay ago.
   DeferredRefusal deferred{refusal, clock_.monotonic + get_deferral_time(timing) - timing.window_length};
   if (refusal.reason == RefusalReason::missing_frames && refusal.window.stage == 1) {
     deferred.zone = &zone;
+    deferred.decided_start = decided_start;
     deferred.unproven_ticks = {
         refusal.window.start - kHealthProofLeadTime,
         to_tick(get_window_close_time(refusal.window, zone.settings, timing)) + kHealthProofLagTime};
@@ -214,7 +215,8 @@ void RefusalCoordinator::log_preceding_refusal(const Window& window) {
 void RefusalCoordinator::drop_disproven_refusals(const IdleRecordHistory& history) {
   auto kept_end = deferred_refusals_.begin();
   for (DeferredRefusal& deferred : deferred_refusals_) {
-    const ZoneHealth health = deferred.zone != nullptr ? history.evaluate_ticks(*deferred.zone, deferred.unproven_ticks)
+    const ZoneHealth health = deferred.zone != nullptr ? history.evaluate_ticks(*deferred.zone, deferred.decided_start,
+                                                                                deferred.unproven_ticks)
                                                        : ZoneHealth::unproven;
     deferred.zone = health == ZoneHealth::unproven ? nullptr : deferred.zone;
     if (health == ZoneHealth::unproven && deferred.final_at) {

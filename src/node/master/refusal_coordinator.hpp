@@ -33,8 +33,9 @@ class RefusalCoordinator final : public ConflictBounds {
   void send_notice(const DecisionEngine& engine, bool is_clock_good);
 
   /// Makes `refusal` of `zone` final at once, unless it forbids a trip and defers_refusal() holds. The entry of a
-  /// refusal for lack of frames waits for them even if it is final.
-  void submit_refusal(const ZoneConfig& zone, const Refusal& refusal);
+  /// refusal for lack of frames waits for them even if it is final. `decided_start` is that of the zone's latest
+  /// decision.
+  void submit_refusal(const ZoneConfig& zone, const Refusal& refusal, Tick decided_start = {});
   /// Drops each unlogged refusal whose zone `history` has since proven healthy.
   void drop_disproven_refusals(const IdleRecordHistory& history);
   void log_due_refusals();
@@ -59,6 +60,8 @@ class RefusalCoordinator final : public ConflictBounds {
     const ZoneConfig* zone = nullptr;
     /// At which `zone` has yet to be proven healthy.
     TickInterval unproven_ticks;
+    /// See submit_refusal().
+    Tick decided_start;
   };
 
   /// Returns whether every unexpired notice of this master allows a refusal of `window`.

@@ -24,8 +24,6 @@ constexpr std::uint32_t kZoneScanStride = 8;
 constexpr Duration kMaxRestartDuration = 1s;
 /// No breaker interrupts a fault sooner.
 constexpr Duration kMinHiddenFaultDuration = 20ms;
-/// The lowest CurrentThresholds::detector.
-constexpr std::int64_t kMinBreakerCurrent = kCurrentUnitsPerPu / 20;
 
 /// Returns whether a breaker may still conduct at `record`, and its substation has lost the timer or the bus fault of
 /// `previous`, which is `gap` older. It has then restarted.
@@ -33,14 +31,9 @@ bool has_lost_failure_timer(const TerminalRecord& previous, const TerminalRecord
   const bool has_lost_bus_fault =
       previous.has_flag(TerminalFlag::bus_faulted) &&
       !(record.has_flag(TerminalFlag::bus_faulted) && std::chrono::milliseconds{record.bus_age_ms} >= gap);
-  const auto has_current = [](const TerminalRecord& end) {
-    return std::ranges::any_of(std::array{0, 1, 2}, [&](std::size_t phase) {
-      return compute_magnitude(decode_phase(end.currents, phase)) > kMinBreakerCurrent;
-    });
-  };
   return (previous.monitor_state.has_failure_timer || has_lost_bus_fault) && !record.monitor_state.has_failure_timer &&
-         !previous.has_flag(TerminalFlag::breaker_failed) && has_current(previous) &&
-         (has_current(record) || record.is_unmeasured());
+         !previous.has_flag(TerminalFlag::breaker_failed) && has_breaker_current(previous) &&
+         (has_breaker_current(record) || record.is_unmeasured());
 }
 
 /// Returns whether the `records` that the peer has forwarded are of a decision of `zone`, and not of a zone beside it.
@@ -110,8 +103,12 @@ void DecisionEngine::add_zone(const ZoneConfig& zone, const WindowTracker& track
       ++counters_.foreign_record_count;
       continue;
     }
-    if (const Tick previous_tick = store_.get_newest_tick(*index); tick > previous_tick + 1ms) {
+    const Tick previous_tick = store_.get_newest_tick(*index);
+    if (tick > previous_tick + 1ms) {
       report_gap(*index, previous_tick, tick, tagged.record, received_at);
+    }
+    if (tagged.record.is_unmeasured() != unmeasured_gaps_.has_open_gap(*index) && tick > previous_tick) {
+      track_unmeasured_gap(*index, previous_tick, tick, tagged.record, received_at);
     }
     if (store_.add_record(*index, tick, tagged.record, !source, received_at)) {
       select_zones(*index, tagged.record, tick);
@@ -189,6 +186,29 @@ void DecisionEngine::report_gap(std::uint32_t terminal_index, Tick previous_tick
   }
 }
 
+[[gnu::noinline]] void DecisionEngine::track_unmeasured_gap(std::uint32_t terminal_index, Tick previous_tick, Tick tick,
+                                                            const TerminalRecord& record, Timestamp received_at) {
+  if (record.is_unmeasured()) {
+    unmeasured_gaps_.open_gap(terminal_index, previous_tick, store_.find_record(terminal_index, previous_tick));
+    return;
+  }
+  unmeasured_gaps_.close_gap(terminal_index, tick, record);
+  const TerminalZones& membership = terminal_zones_[terminal_index];
+  for (const std::uint32_t zone_index : {membership.branch, membership.bus}) {
+    if (zone_index >= zones_.size()) {
+      continue;
+    }
+    Zone& zone = zones_[zone_index];
+    if (const std::optional<Tick> start =
+            unmeasured_gaps_.find_hidden_clearance({zone.terminal_indexes.data(), zone.terminal_indexes.size()})) {
+      zone.tracker.add_hidden_candidate(
+          {{zone.config.id, 1, *start}, RefusalReason::bad_quality, get_substations(zone.config.terminals)}, *start,
+          received_at);
+      track_candidate(zone_index);
+    }
+  }
+}
+
 const ZoneConfig* DecisionEngine::find_unpaired_branch(TerminalId terminal, Tick tick) const {
   const std::optional<std::uint32_t> index = store_.find_index(terminal);
   if (!index || terminal_zones_[*index].branch >= zones_.size()) {
@@ -241,6 +261,7 @@ void DecisionEngine::update_zone(std::uint32_t zone_index, Tick tick, Timestamp 
   activities_[zone_index].may_trip_soon = zone.tracker.may_trip_soon();
   if (window && collect_evidence(zone, tick, evidence_)) {
     zone.decided_at = received_at;
+    zone.decided_start = window->start;
     listener_.on_decision(zone.config, *window, evidence_, find_evidence_time(zone, *window, tick));
     // Later commands may need to prove the persistence.
     activities_[zone_index].urgent_until = to_tick(tick + timing_.command_deadline);

@@ -9,6 +9,7 @@
 #include "common/core/refusal.hpp"
 #include "protection/decision/differential_reporter.hpp"
 #include "protection/decision/record_store.hpp"
+#include "protection/decision/unmeasured_gap_tracker.hpp"
 #include "protection/rule/alignment_latch.hpp"
 
 namespace wabp {
@@ -91,6 +92,9 @@ class DecisionEngine {
   /// Returns the earliest start of a refusal that the records so far may still cause; Tick::max() if there is none.
   Tick get_earliest_pending_start() const;
 
+  /// Returns the start of the latest decided window of `zone`, which must be in MasterConfig::zones; Tick{} if none.
+  Tick get_decided_start(const ZoneConfig& zone) const { return zones_[&zone - zone_configs_.data()].decided_start; }
+
   /// Notes that earlier readings of the local clock are not comparable with `now`.
   void on_clock_fault(Timestamp now);
   /// No later record is paired with one that was received before this call.
@@ -159,6 +163,7 @@ class DecisionEngine {
     DifferentialReporter reporter;
     /// The receive time of the evidence of the latest decision.
     Timestamp decided_at{};
+    Tick decided_start{};
 
     bool may_be_refused() const {
       return tracker.has_candidate() || tracker.get_clearance_start() != Tick::max() ||
@@ -187,6 +192,9 @@ class DecisionEngine {
   void add_zone(const ZoneConfig& zone, const WindowTracker& tracker);
   void report_gap(std::uint32_t terminal_index, Tick previous_tick, Tick tick, const TerminalRecord& record,
                   Timestamp received_at);
+  /// Takes the first record of a terminal that is unmeasured, or that is measured again.
+  void track_unmeasured_gap(std::uint32_t terminal_index, Tick previous_tick, Tick tick, const TerminalRecord& record,
+                            Timestamp received_at);
   void select_zones(std::uint32_t terminal_index, const TerminalRecord& record, Tick tick);
   void select_zone(std::uint32_t zone_index, bool is_picked_up, Tick tick);
   void update_zone(std::uint32_t zone_index, Tick tick, Timestamp received_at, bool is_forwarded);
@@ -223,6 +231,7 @@ class DecisionEngine {
   const TimingSettings& timing_;
   std::span<const ZoneConfig> zone_configs_;
   RecordStore store_;
+  UnmeasuredGapTracker unmeasured_gaps_{store_.get_terminal_count()};
   std::vector<Zone> zones_;
   std::vector<TerminalZones> terminal_zones_;
   /// The stage 1 zones of each substation, by NodeId.

@@ -94,8 +94,7 @@ TEST(TripOutputFailureTimer, StartsWithARetransmissionThatPrecedesTheDeadline) {
     }
     harness.run_for(1500ms);
     const auto outcomes = harness.read_entries<OutcomeEntry>(harness.get_holder());
-    ASSERT_FALSE(outcomes.empty());
-    EXPECT_EQ(outcomes.front().outcome, Outcome::late);
+    EXPECT_GT(std::ranges::count(outcomes, Outcome::late, &OutcomeEntry::outcome), 0);
     EXPECT_EQ(std::ranges::any_of(outcomes, [](const OutcomeEntry& entry) { return entry.window.stage == 2; }),
               outage == 2ms);
   }

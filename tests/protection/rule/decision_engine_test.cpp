@@ -268,6 +268,36 @@ TEST_F(DecisionEngineTest, RefusesABusWhoseFaultFlowedOnlyDuringAGap) {
   EXPECT_TRUE(has_refusal(kBusZones[0]));
 }
 
+/// The parameter is whether a fault of the line is cleared during the gap.
+class UnmeasuredGapTest : public DecisionEngineTest, public testing::WithParamInterface<bool> {
+ protected:
+  void deliver_unmeasured_records(std::chrono::milliseconds duration) {
+    for (LineRecords records : model.advance_time(duration)) {
+      for (TerminalRecord& record : records.records) {
+        record = {.terminal = record.terminal, .flags = to_underlying(TerminalFlag::bad_quality)};
+      }
+      deliver_frame(records, 0, NodeId{0}, records.tick + 2ms);
+      deliver_frame(records, 1, NodeId{1}, records.tick + 2ms);
+    }
+  }
+};
+
+TEST_P(UnmeasuredGapTest, OfEveryEndIsRefusedOnlyIfTheLineWasSwitchedOff) {
+  run_engine(200ms);
+  const Tick start = model.get_next_tick();
+  model.state.line_fault_pu = GetParam() ? kBoltedThreePhaseFault : model.state.line_fault_pu;
+  deliver_unmeasured_records(30ms);
+  model.state.is_closed = !GetParam();
+  deliver_unmeasured_records(28ms);
+  run_engine(300ms);
+  EXPECT_THAT(decisions, IsEmpty());
+  const Refusal refusal{{kLineZone, 1, start}, RefusalReason::bad_quality, {NodeId{0}, NodeId{1}}};
+  EXPECT_EQ(std::ranges::count(refusals, refusal), GetParam() ? 1 : 0);
+  EXPECT_EQ(refusals.empty(), !GetParam());
+}
+
+INSTANTIATE_TEST_SUITE_P(Faults, UnmeasuredGapTest, testing::Bool());
+
 TEST_F(DecisionEngineTest, RefusesADetectableFaultUnderTheSlope) {
   model.state.load_angle_radians = 0.6;
   run_engine(200ms);
