@@ -4,7 +4,6 @@
 #include "platform/adapters/iec61850/goose_position_source.hpp"
 #include "platform/adapters/iec61850/sampled_values_source.hpp"
 #include "platform/adapters/merging_unit.hpp"
-#include "support/expected_failure.hpp"
 
 namespace wabp {
 namespace {
@@ -51,18 +50,15 @@ class ProcessBusLossTest : public testing::Test {
 };
 
 TEST_F(ProcessBusLossTest, ReturnOfTheFasterBusInvalidatesNoTick) {
-  for (const Duration skew : {220us, 400us, 700us, 950us}) {
+  for (const Duration skew : {220us, 400us, 700us, 950us, 1900us}) {
     EXPECT_EQ(receive_frames(500ms, {2ms - skew, 2ms}), 0) << to_milliseconds(skew) << " ms";
     EXPECT_EQ(receive_frames(2500ms, {2ms}), 0) << to_milliseconds(skew) << " ms";
   }
   EXPECT_FALSE(has_alarm_after(0s));
 }
 
-// See journal/bugs/faster-process-bus-read-as-a-clock-step.md.
 TEST_F(ProcessBusLossTest, ReturnOfABusThatIsSixSamplesFasterInvalidatesNoTick) {
-  EXPECT_THAT(receive_frames(500ms, {600us, 2ms}),
-              has_known_bug("samples that a faster process bus overtakes leave a gap of one cycle", 0,
-                            testing::AllOf(testing::Ge(20), testing::Le(26))));
+  EXPECT_EQ(receive_frames(500ms, {600us, 2ms}), 0);
 }
 
 TEST_F(ProcessBusLossTest, ShortGapHoldsTheAlarm) {

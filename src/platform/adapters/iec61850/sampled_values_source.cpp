@@ -20,6 +20,8 @@ constexpr std::chrono::milliseconds kMaxBacklog = 1s;
 constexpr Duration kMaxSampleLead = 1ms;
 /// The largest difference between the processing and network delays of two units, which can hide as much clock error.
 constexpr Duration kMaxDelaySpread = 2ms;
+/// The largest difference between the delays of two process buses at which no sample is lost.
+constexpr Duration kMaxBusSkew = 4ms;
 /// The alarm of a longer gap reaches the masters during the gap, and ends with it.
 constexpr Duration kMaxShortGap = 500ms;
 
@@ -96,9 +98,13 @@ SampledValuesSource::SampledValuesSource(const SubstationConfig& substation, Sam
       channels_(list_channels(config_.inputs)),
       supervisors_(channels_.size(), StreamSupervisor(config_.max_delay)),
       clock_monitors_(channels_.size(), StreamClockMonitor(config_.sample_rate)),
+      held_samples_(channels_.size()),
       assembler_(substation, list_waveforms(channels_), unmetered_feeders, config_.phase_rotation,
                  make_estimator(substation.frequency_hz, config_)),
       max_sample_interval_(compute_max_sample_interval(config_)) {
+  for (std::vector<TimedSample>& held : held_samples_) {
+    held.reserve(2 * kMaxBusSkew * config_.sample_rate / 1s);
+  }
   if (std::ranges::all_of(channels_, [&](const StreamChannel& channel) { return channel.unit == channels_[0].unit; })) {
     return;
   }
@@ -125,11 +131,33 @@ void SampledValuesSource::on_frame(ByteSpan frame, Timestamp received_at) {
     const std::optional<Timestamp> time = compute_sample_time(asdu, received_at);
     for (std::size_t index = 0; time && index < channels_.size(); ++index) {
       const std::optional<PhaseSamples> samples = extract_samples(asdu, channels_[index]);
-      if (samples && supervisors_[index].accept_sample(decoded->header.source, asdu.smp_cnt, *time, *samples) &&
-          clock_monitors_[index].verify_sample(*time, received_at)) {
-        add_sample(index, *time, *samples, received_at);
+      if (samples && supervisors_[index].accept_sample(decoded->header.source, asdu.smp_cnt, *time, *samples)) {
+        verify_sample(index, {*time, *samples}, received_at);
       }
     }
+  }
+}
+
+void SampledValuesSource::verify_sample(std::size_t channel_index, const TimedSample& sample, Timestamp received_at) {
+  using enum StreamClockMonitor::SkipState;
+  const bool is_trusted = clock_monitors_[channel_index].verify_sample(sample.time, received_at);
+  const StreamClockMonitor::SkipState skip_state = clock_monitors_[channel_index].get_skip_state();
+  std::vector<TimedSample>& held = held_samples_[channel_index];
+  if (skip_state == opened) {
+    held.clear();
+  }
+  if (!is_trusted) {
+    if (skip_state != none && held.size() < held.capacity()) {
+      held.push_back(sample);
+    }
+  } else if (skip_state == filled && held.size() < held.capacity()) {
+    held.push_back(sample);
+    std::ranges::sort(held, {}, &TimedSample::time);
+    for (const auto& [time, values] : held) {
+      add_sample(channel_index, time, values, received_at);
+    }
+  } else {
+    add_sample(channel_index, sample.time, sample.values, received_at);
   }
 }
 

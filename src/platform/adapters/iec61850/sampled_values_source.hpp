@@ -46,7 +46,15 @@ class SampledValuesSource final : public MeasurementSource, public FrameHandler 
     UnitIndex voltage = kNoUnit;
   };
 
+  struct TimedSample {
+    Timestamp time;
+    PhaseSamples values{};
+  };
+
   std::optional<Timestamp> compute_sample_time(const SampledValuesAsdu& asdu, Timestamp received_at) const;
+  /// Adds `sample` unless its time may be wrong. A faster process bus can overtake samples, which looks like a clock
+  /// step until the slower one has delivered them, so the samples in between are held.
+  void verify_sample(std::size_t channel_index, const TimedSample& sample, Timestamp received_at);
   void add_sample(std::size_t channel_index, Timestamp time, const PhaseSamples& samples, Timestamp received_at);
   bool has_reached(std::size_t channel_index, Tick tick) const;
   bool is_tick_complete(Tick tick) const;
@@ -60,6 +68,8 @@ class SampledValuesSource final : public MeasurementSource, public FrameHandler 
   /// For each of `channels_`.
   std::vector<StreamSupervisor> supervisors_;
   std::vector<StreamClockMonitor> clock_monitors_;
+  /// The first rejected samples since the latest skip.
+  std::vector<std::vector<TimedSample>> held_samples_;
   MeasurementAssembler assembler_;
   /// For each of SubstationConfig::terminals. Empty if the substation has a single unit.
   std::vector<TerminalUnits> terminal_units_;

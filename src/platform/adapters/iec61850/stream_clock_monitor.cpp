@@ -26,10 +26,12 @@ bool StreamClockMonitor::verify_sample(Timestamp time, Timestamp received_at) {
   const bool is_skip = newest_time_ != Timestamp{} && has_missing_sample_between(newest_time_, time);
   if (is_skip) {
     skip_ = {newest_time_, time, suspicion_};
+    skip_state_ = SkipState::opened;
     suspicion_.observed_until = time + kObservationTime;
     suspicion_.delay_before_skip = std::ranges::min(least_delays_);
     suspicion_.base_delay_before_skip = base_delay_;
   } else {
+    skip_state_ = skip_ ? SkipState::open : SkipState::none;
     fill_skip(time);
   }
   if (time < suspicion_.observed_until && delay < suspicion_.delay_before_skip - kMaxUnnoticedStep) {
@@ -56,6 +58,7 @@ void StreamClockMonitor::fill_skip(Timestamp time) {
   if (!has_missing_sample_between(time, skip_->before)) {
     suspicion_ = skip_->previous_suspicion;
     skip_.reset();
+    skip_state_ = SkipState::filled;
   }
 }
 

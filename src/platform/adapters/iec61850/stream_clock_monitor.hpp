@@ -11,10 +11,15 @@ namespace wabp {
 /// repeat, as lost or duplicated frames do, but also changes the delay from a sample's time to its arrival.
 class StreamClockMonitor {
  public:
+  /// What the latest sample has done to the latest skip of the sample counts.
+  enum class SkipState : std::uint8_t { none, opened, open, filled };
+
   explicit StreamClockMonitor(int sample_rate) : sample_rate_(sample_rate) {}
 
   /// Takes the samples of one stream in the order of arrival. Returns false if `time` may be wrong.
   bool verify_sample(Timestamp time, Timestamp received_at);
+  /// With SkipState::filled, the samples since the skip had no wrong time because of it.
+  SkipState get_skip_state() const { return skip_state_; }
   /// Returns the stream's delay without queueing: that of the unit and the network, plus the lag of the unit's clock.
   Duration get_base_delay() const { return base_delay_; }
   /// Returns since when the unit's clock has had no step, or kNever unless a sample after `proof_start` has arrived
@@ -58,6 +63,7 @@ class StreamClockMonitor {
   StepSuspicion suspicion_;
   /// The latest one.
   std::optional<Skip> skip_;
+  SkipState skip_state_ = SkipState::none;
   /// No sample has arrived promptly since the start, or since the latest skip or repetition.
   bool may_be_behind_ = true;
 };
