@@ -17,7 +17,8 @@ struct FaultHistory {
   /// The number of logs that hold a decision.
   std::size_t decision_copy_count = 0;
   bool is_saved = false;
-  /// The logs have only refusals, and lack the reports of a master that may have tripped or supersede them.
+  /// The logs have only refusals, and lack the reports of a master that may have tripped or supersede them. Or the
+  /// row would read late, and they lack those of another area that may have owned the zone.
   bool may_lack_decision = false;
   /// Of each log that has one of `entries`. They are of several areas if the zone was moving between them.
   std::set<const AreaCatalog*> source_catalogs;

@@ -88,6 +88,11 @@ FaultFacts::FaultFacts(const FaultHistory& fault) {
       add_result(result);
     }
   }
+  // A substation's log shows an area only the executions of that area's commands.
+  if (fault.may_lack_decision) {
+    late_substations.clear();
+    has_anonymous_proof = false;
+  }
 }
 
 /// A reason that names substations is the most specific one. Any master's outranks a substation's `no_holder`, which

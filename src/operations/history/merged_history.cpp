@@ -397,7 +397,14 @@ const ZoneOwnershipHistory& MergedHistory::load_ownership(const Area& area) cons
 bool MergedHistory::may_lack_owner(const FaultHistory& fault, const Area& area) const {
   const AreaConfig& config = area.catalog->get_area();
   const ZoneConfig* zone = fault.catalog->find_zone(fault.window.zone);
-  if (fault.decision_copy_count > 0 || zone == nullptr || areas_.size() > 1) {
+  const auto is_late = [](const OutcomeEntry& entry) { return entry.outcome == Outcome::late; };
+  const auto is_own = [&](const AreaCatalog* source) { return source->get_area().id == config.id; };
+  // The owner's logs may have lost the executions that would correct a late row.
+  const bool is_from_one_area = fault.decision_copy_count == 0
+                                    ? areas_.size() == 1
+                                    : std::ranges::all_of(fault.source_catalogs, is_own) &&
+                                          std::ranges::any_of(fault.get_entries<OutcomeEntry>(), is_late);
+  if (zone == nullptr || !is_from_one_area) {
     return false;
   }
   // A log without a summary gives all its orders, so they are read only if the zone can have moved.

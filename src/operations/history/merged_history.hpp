@@ -104,7 +104,7 @@ class MergedHistory {
   /// starts of an area's masters. Returns Tick{} if that holds for the whole range.
   Tick find_loaded_start(std::size_t start_count) const;
   bool is_unconfirmed_refusal(const FaultHistory& fault, const Area& area) const;
-  /// Returns whether `fault` has only refusals, and an area that is no source may have owned and tripped its zone.
+  /// Returns whether `fault` is refused or late, and an area that is no source may have owned and tripped its zone.
   bool may_lack_owner(const FaultHistory& fault, const Area& area) const;
   const ZoneOwnershipHistory& load_ownership(const Area& area) const;
   bool is_before(const Window& first, const Window& second) const;

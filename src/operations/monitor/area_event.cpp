@@ -73,6 +73,10 @@ AreaEvent read_area_event(const std::vector<HistorySource>& sources, const Fault
     }
     event.faults.push_back(std::move(*row));
   }
+  // One area alone may group the windows of a moving zone differently, or lack this one.
+  if (std::ranges::count(event.faults, fault.window, &FaultHistory::window) == 0) {
+    event.faults.push_back(fault);
+  }
   FaultHistory entries;
   for (const HistorySource& source : event.history.get_readable_sources()) {
     entries.add_entries(

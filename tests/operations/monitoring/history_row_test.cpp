@@ -2,6 +2,7 @@
 #include "operations/admin/history_routes.hpp"
 #include "operations/admin/status_json.hpp"
 #include "operations/history/text_formats.hpp"
+#include "operations/monitor/area_event.hpp"
 #include "operations/monitoring/logged_area.hpp"
 
 namespace wabp {
@@ -264,6 +265,33 @@ TEST_F(HistoryRows, SelectedZoneHasItsRowsAndAllOutagesWithoutTheOtherDecisions)
   EXPECT_THAT(
       whole.find_gaps(),
       testing::Contains(testing::Truly([](const AreaGap& item) { return item.gap.ticks.from == Tick{5000ms}; })));
+}
+
+TEST_F(HistoryRows, LateTripIsUnconfirmedWhileAnotherAreaMayOwnItsZone) {
+  LogContents log{
+      .entries = {OrderEntry{
+          {.order = {
+               .action = OrderAction::release, .scope = OrderScope::zone, .target = 7, .issued_at = Timestamp{2s}}}}}};
+  for (const int start_ms : {1000, 3000}) {
+    log.entries.emplace_back(make_decision_entry(kPrimary, start_ms));
+    log.entries.emplace_back(OutcomeEntry{kSubstation, make_numbered_decision(start_ms).window, Outcome::late});
+  }
+  write_log(primary.runtime.data_directory, log);
+  const OrderedJson rows = list_faults();
+  EXPECT_EQ(rows.at(0)["outcome"], "late");
+  EXPECT_EQ(rows.at(1)["outcome"], "unconfirmed");
+}
+
+TEST_F(HistoryRows, EventHasItsFaultEvenIfOnlyAnotherAreaLoggedIt) {
+  write_log(primary.runtime.data_directory, {.entries = {make_refusal(1000)}});
+  const MasterClients clients = make_clients();
+  const std::vector<HistorySource> sources = get_history_sources(clients);
+  for (const auto& [start_ms, expected_count] : {std::pair(1000, 1U), {1300, 2U}}) {
+    const RefusalEntry refusal = make_refusal(start_ms);
+    FaultHistory fault{sources.front().catalog, refusal.refusal.window};
+    fault.entries.insert(encode_entry(refusal));
+    EXPECT_EQ(read_area_event(sources, fault).faults.size(), expected_count);
+  }
 }
 
 TEST_F(HistoryRows, RefusalIsUnconfirmedWhileAnotherAreaMayOwnItsZone) {
