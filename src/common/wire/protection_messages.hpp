@@ -24,7 +24,7 @@ inline constexpr std::size_t kMaxFrameBlocks = 48;
 inline constexpr std::size_t kMaxFrameTickCount = 2 * kMaxBlockTickCount;
 inline constexpr Duration kHeartbeatInterval = 50ms;
 /// No new refusal of a substation becomes final for this long, plus a command deadline, after it has sent a heartbeat
-/// without Alarm::no_holder.
+/// without Alarm::no_holder and without `has_recent_refusal`.
 inline constexpr Duration kHeartbeatLifetime = 135ms;
 inline constexpr Duration kRefusalNoticeLifetime = 35ms;
 inline constexpr Duration kDryRunInterval = 100ms;
@@ -277,6 +277,8 @@ struct SubstationHeartbeat {
   EpochKnowledge epoch_knowledge;
   /// The sender's ClockMonitor::get_holdover_error().
   std::uint16_t holdover_error_us = 0;
+  /// The sender has just written a refusal, or is about to, although it may hear a holder again.
+  bool has_recent_refusal = false;
 };
 
 /// Returns the command deadline and window length, on which an area's nodes must agree, unless both are the defaults.

@@ -40,8 +40,9 @@ SubstationLinks::SubstationLinks(const MasterConfig& config, MessageSender& send
   for (const ZoneConfig& zone : config.zones) {
     std::vector<ZoneTerminal> members = zone.terminals;
     members.insert(members.end(), zone.breakers.begin(), zone.breakers.end());
-    const std::uint64_t hash = to_underlying(compute_config_hash(zone, zone.settings));
+    const ConfigHash config_hash = compute_config_hash(zone, zone.settings);
     for (const NodeId substation : get_substations(members)) {
+      const std::uint64_t hash = to_underlying(config_hash) ^ compute_breaker_mask(zone, substation);
       Link& link = links_[indices_.at(substation)];
       link.zone_digest ^= hash;
       link.zone_hashes.push_back(static_cast<std::uint32_t>(hash));
@@ -131,12 +132,12 @@ void SubstationLinks::Link::update_alternate_mask(const SubstationHeartbeat& hea
 
 void SubstationLinks::on_heartbeat(std::size_t index, const SubstationHeartbeat& heartbeat, const Envelope& envelope) {
   Link& link = links_[index];
-  if (heartbeat.alarms.contains(Alarm::no_holder) || heartbeat.alarms.contains(Alarm::clock_fault) ||
-      envelope.sent_at > link.no_refusal_until) {
+  const bool may_refuse = heartbeat.alarms.contains(Alarm::no_holder) || heartbeat.has_recent_refusal;
+  if (may_refuse || heartbeat.alarms.contains(Alarm::clock_fault) || envelope.sent_at > link.no_refusal_until) {
     link.no_refusal_from = envelope.received_at;
     link.no_refusal_until = {};
   }
-  if (!heartbeat.alarms.contains(Alarm::no_holder)) {
+  if (!may_refuse) {
     link.no_refusal_until =
         std::min(envelope.sent_at, envelope.received_at) + kHeartbeatLifetime + timing_.command_deadline;
   }

@@ -120,7 +120,6 @@ void AreaMember::on_backward_step() {
 }
 
 void AreaMember::send_heartbeats(AlarmSet alarms, Timestamp now) {
-  alarms.raise_if(Alarm::no_holder, refusal_reporter_.has_recent_refusal());
   const std::optional<NodeId> duplicate = station_.endpoint.find_duplicate_peer(now);
   const SubstationHeartbeat heartbeat{
       .alarms = alarms,
@@ -133,7 +132,8 @@ void AreaMember::send_heartbeats(AlarmSet alarms, Timestamp now) {
       .deadlines = find_nondefault_deadlines(area_.timing),
       .key_ring_digest = station_.authenticator.get_key_ring_digest(),
       .epoch_knowledge = authority_.get_epoch_knowledge(),
-      .holdover_error_us = station_.clock_monitor.get_holdover_error_us()};
+      .holdover_error_us = station_.clock_monitor.get_holdover_error_us(),
+      .has_recent_refusal = refusal_reporter_.has_recent_refusal()};
   std::array heartbeats{heartbeat, heartbeat};
   for (const NodeId master : area_.masters) {
     const std::size_t master_index = get_master_index(area_, master);

@@ -23,7 +23,7 @@ void ZoneListing::add_page(std::uint64_t zone_digest, const ZoneHashList& page) 
   }
   for (std::size_t index = 0; !has_all_zones() && index < zones_.size(); ++index) {
     for (const bool is_alternate : {false, true}) {
-      const auto key = static_cast<std::uint32_t>(is_alternate ? zones_[index].alternate_hash : zones_[index].hash);
+      const auto key = static_cast<std::uint32_t>(zones_[index].get_listed_hash(is_alternate));
       if (is_key_in_page_range(page, key)) {
         is_listed_[index][is_alternate ? 1 : 0] = std::ranges::count(as_span(page), key) > 0;
       }
@@ -34,8 +34,8 @@ void ZoneListing::add_page(std::uint64_t zone_digest, const ZoneHashList& page) 
 std::array<std::uint64_t, 2> compute_zone_digests(const std::vector<LocalZone>& zones) {
   std::array<std::uint64_t, 2> digests{};
   for (const LocalZone& zone : zones) {
-    digests[0] ^= to_underlying(zone.hash);
-    digests[1] ^= to_underlying(zone.alternate_hash);
+    digests[0] ^= zone.get_listed_hash(false);
+    digests[1] ^= zone.get_listed_hash(true);
   }
   return digests;
 }
@@ -44,7 +44,7 @@ std::vector<AlternateHashes> list_alternate_hashes(const std::vector<LocalZone>&
   std::vector<AlternateHashes> hashes;
   for (const LocalZone& zone : zones) {
     if (zone.hash != zone.alternate_hash) {
-      hashes.push_back({static_cast<std::uint32_t>(zone.alternate_hash),
+      hashes.push_back({static_cast<std::uint32_t>(zone.get_listed_hash(true)),
                         to_underlying(zone.hash) ^ to_underlying(zone.alternate_hash)});
     }
   }
@@ -60,7 +60,8 @@ std::vector<LocalZone> make_local_zones(const SubstationConfig& config, AreaId a
     }
     LocalZone local{.config = &zone,
                     .hash = compute_config_hash(zone, zone.settings),
-                    .alternate_hash = compute_config_hash(zone, zone.alternate_settings.value_or(zone.settings))};
+                    .alternate_hash = compute_config_hash(zone, zone.alternate_settings.value_or(zone.settings)),
+                    .breaker_mask = compute_breaker_mask(zone, config.id)};
     for (const ZoneTerminal& required : zone.terminals) {
       const auto terminal = std::ranges::find(config.terminals, required.terminal, &TerminalConfig::id);
       std::optional<std::size_t>& index = local.terminal_indices.emplace_back();

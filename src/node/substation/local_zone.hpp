@@ -14,11 +14,17 @@ struct LocalZone {
   ConfigHash hash{};
   /// Equal to `hash` if the zone has no alternate settings.
   ConfigHash alternate_hash{};
+  /// See compute_breaker_mask().
+  std::uint64_t breaker_mask = 0;
   /// For each of ZoneConfig::terminals, its index in SubstationConfig::terminals, or nullopt if it is remote.
   std::vector<std::optional<std::size_t>> terminal_indices;
 
   /// Returns the settings that have `config_hash`, or nullptr.
   const ZoneSettings* find_settings(ConfigHash config_hash) const;
+  /// Returns what stands for the zone in the digests and lists of heartbeats and dry runs.
+  std::uint64_t get_listed_hash(bool is_alternate) const {
+    return to_underlying(is_alternate ? alternate_hash : hash) ^ breaker_mask;
+  }
 };
 
 /// Which of a substation's zones one master has, with either of their settings.

@@ -17,7 +17,7 @@ class RefusalReporter {
   void on_timer(Timestamp now, Timestamp drained_until);
   void on_clock_fault();
   bool is_holder_silent() const;
-  /// Returns whether the heartbeats must raise Alarm::no_holder, so that the masters allow for a refusal.
+  /// Returns whether the heartbeats must tell the masters to allow for a refusal.
   bool has_recent_refusal() const;
   /// Returns whether no master has confirmed the first frames of a possible fault, so that only this process knows it.
   bool has_unconfirmed_suspect() const;

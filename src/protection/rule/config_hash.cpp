@@ -57,6 +57,22 @@ ConfigHash compute_config_hash(const ZoneConfig& zone, const ZoneSettings& setti
   return compute_hash(zone, settings, kRuleVersion);
 }
 
+std::uint64_t compute_breaker_mask(const ZoneConfig& zone, NodeId substation) {
+  if (zone.kind != ZoneKind::breaker_failure) {
+    return 0;
+  }
+  const bool has_failed_breaker = std::ranges::count(zone.terminals, substation, &ZoneTerminal::substation) > 0;
+  std::uint64_t mask = 0;
+  for (const ZoneTerminal& breaker : zone.breakers) {
+    if (has_failed_breaker || breaker.substation == substation) {
+      Mac digest{};
+      update_digest(digest, zone.id, breaker.terminal);
+      mask ^= Decoder(digest).read_value<std::uint64_t>();
+    }
+  }
+  return mask;
+}
+
 bool is_logged_config_hash(const ZoneConfig& zone, const ZoneSettings& settings, ConfigHash hash) {
   for (std::uint8_t rule_version = 1; rule_version <= kRuleVersion; ++rule_version) {
     if (hash == compute_hash(zone, settings, rule_version)) {

@@ -1,9 +1,10 @@
 // See journal/bugs/points-are-wrong-with-good-quality.md.
 
+#include <gmock/gmock.h>
+
 #include "node/area_harness/area_harness.hpp"
 #include "operations/admin/area_summary.hpp"
 #include "operations/admin/status_json.hpp"
-#include "support/expected_failure.hpp"
 
 namespace wabp {
 namespace {
@@ -125,6 +126,35 @@ TEST_F(MisleadingStatus, MasterThatHearsOfNoHolderReportsItsAreaUnprotected) {
   EXPECT_EQ(summarize_masters({area.masters[0]})["state"], "unprotected");
 }
 
+TEST_F(MisleadingStatus, RefusalFromAnOutageRaisesNoAlarmOnceThereIsAHolder) {
+  const auto count_refusals = [&] {
+    std::ptrdiff_t count = 0;
+    for (const NodeId substation : area.substations) {
+      count += std::ranges::count_if(get_host(substation).disk.get_contents().entries,
+                                     [](const LogEntry& entry) { return std::holds_alternative<RefusalEntry>(entry); });
+    }
+    return count;
+  };
+  run_for(2990ms);
+  const NodeId holder = get_holder();
+  const std::ptrdiff_t earlier_count = count_refusals();
+  for (const NodeId master : area.masters) {
+    for (const NodeId substation : area.substations) {
+      cut_path(master, substation);
+    }
+  }
+  // The fault begins at 3,000 ms. The silence lasts long enough for a refusal, but not for the alarm.
+  run_for(130ms);
+  extra_delays.clear();
+  for (int step = 0; step < 30; ++step) {
+    run_for(10ms);
+    for (const SubstationLinkStatus& link : get_status(holder).substations) {
+      ASSERT_FALSE(link.alarms.contains(Alarm::no_holder)) << step;
+    }
+  }
+  EXPECT_GT(count_refusals(), earlier_count);
+}
+
 TEST_F(MisleadingStatus, HostLossIsOnTimeOnSymmetricPaths) { EXPECT_THAT(lose_holder(0ms), testing::Pair(true, 2U)); }
 
 TEST_F(MisleadingStatus, HostLossIsOnTimeOnAsymmetricPathsIfTheStatusSaysSo) {
@@ -145,8 +175,7 @@ TEST_F(MisleadingStatus, BreakerFailureZoneWithOtherBreakersAtItsSubstationReads
   for (const OrderedJson& row : summary["unprotected_zones"]) {
     unprotected_zones.push_back(row["zone_id"]);
   }
-  EXPECT_THAT(unprotected_zones, has_known_bug("the dry run ignores a breaker-failure zone's breakers",
-                                               testing::ElementsAre(zone.id), testing::IsEmpty()));
+  EXPECT_THAT(unprotected_zones, testing::ElementsAre(zone.id));
 }
 
 TEST_F(MisleadingStatus, ShadowModeOfOneZoneRaisesTheAlarmOfShadowMode) {
