@@ -38,6 +38,5 @@ its id when one busbar leaves it. Only the planner looked for blocks, so it coul
 
 Files that are restored by hand know nothing of later ids, so a block of an added zone or a renewed breaker does not bind them. The command exits with 1 while any master that answers runs the earlier files.
 `area.ForgottenState.BlockOfAnAddedZoneBindsFilesFromBeforeItsRevision` is the expected failure.
-The manual goes back that way only in `wabp rollout abort`, which copies the orders of moved plant. For other plant, a block during a pending rollout also goes to the predecessor, or exits with 1 if that would bind a second successor.
-An `unblock` is refused there if another successor's copy would not bind the former files. `spec/succession.pml` has no abort: to it, the refusal is a crash before the first copy.
+The manual goes back that way only in `wabp rollout abort`, and [renewed plant joins the rollout](renewed-plant-in-rollouts.md).
 A revision that an earlier release planned has no predecessors.

@@ -8,12 +8,13 @@
 
 **Cause:** `unblock` copied an inherited order to the other running successors, and reversed it. Only the reversed order bound the line's return.
 
-**Fix:** If the order's branch has an end that none of its successors has, `unblock` first copies it to the removed id's next generation, and prints how to lift that. The copy binds the line's return and, because each revision that continues unmatched plant renews its generation, its later successors.
+**Fix:** The node files mark each unmatched predecessor with `is_unmatched`. If the order is on one, `unblock` first copies it to the removed id's next generation, and prints how to lift that. The copy binds the line's return and, because each revision that continues unmatched plant renews its generation, its later successors.
 It carries `kRemovedTargetOwnershipId`, without which a master still rejects an order that binds nothing. To `spec/succession.pml`, it is the copy for one more successor.
 
-**Cost:** After a line is rerouted under a new name, or a breaker's line is cut, the area lists the copy and raises `operator_block` until it is lifted by its id. It inhibits nothing meanwhile.
+**Cost:** After an inherited order on unmatched plant is lifted, such as on a line that was rerouted or cut into sections, the area lists the copy and raises `operator_block` until it is lifted by its id. It inhibits nothing meanwhile.
 
-**What remains:** The node files do not say which predecessors are unmatched, and the location of a bus, a feeder or a listed breaker has no ends. So the unblock of an unrelated one in the same substation still lifts a removed one's block, as does that of added lines which together have all ends of the removed line.
-`StationOrderTest.UnblockOfAnAddedBreakerKeepsTheBlockOfTheRemovedOne` is the expected failure.
+**Wrong guess:** A first fix told unmatched plant by the ends of its branch. A bus, a feeder and a listed breaker have none, and added lines can have all ends of a removed one.
 
-**Tests:** `StationOrderTest.UnblockOfAnAddedLineKeepsTheBlockOfTheRemovedOne`, `Lineage.NextGenerationOfARemovedLineBindsOnlyItsLaterSuccessors`.
+**What remains:** Only the unmatched id itself has a next generation. An order on a still earlier id, which the removed plant had inherited, is lifted without a copy. This was read, not run.
+
+**Tests:** `StationOrderTest.UnblockOfAnAddedLineKeepsTheBlockOfTheRemovedOne`, `StationOrderTest.UnblockOfAnAddedBreakerKeepsTheBlockOfTheRemovedOne`, `Lineage.NextGenerationOfARemovedLineBindsOnlyItsLaterSuccessors`.

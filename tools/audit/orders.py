@@ -68,6 +68,10 @@ class Inhibition:
         """A rollout copies an area's order to each zone that leaves, and the area's reversal does not lift that."""
         if self.setting.is_area_wide() and zone.id in history.new_areas:
             start = min(start, history.rollout_span[0])
+            # A moved breaker-failure stage inherits the order as a whole.
+            if self.may_be_in_force(start, end) and any(
+                    self.setting.may_withhold_breaker(history, zone, item.terminal) for item in zone.breakers):
+                return True
         return self.may_be_in_force(start, end) and (
             self.setting.may_cover_breaker(history, zone, breaker)
             or self.setting.may_withhold_breaker(history, zone, breaker))

@@ -97,10 +97,10 @@ class RolloutClient:
         self.original_files = read_node_files(operator.run_directory)
         self.write_revision()
         self.revised_files = read_node_files(self.directory)
-        original_areas = {zone["id"]: zone["area"]
-                          for config in list_area_configs(self.original_files) for zone in config["zones"]}
+        original_ids = {zone["id"] for config in list_area_configs(self.original_files) for zone in config["zones"]}
+        # A zone that stays in its area is moved too if its inner breakers change theirs.
         self.moved_zones = [zone for config in list_area_configs(self.revised_files) for zone in config["zones"]
-                            if original_areas.get(zone["id"], zone["area"]) != zone["area"]]
+                            if "ownership_id" in zone and zone["id"] in original_ids]
 
     def write_revision(self) -> None:
         run_directory = self.operator.run_directory

@@ -39,7 +39,7 @@ def check_moved_trips(history: History) -> KeyedViolations:
         if entry.window.zone in history.new_areas:
             time, area = history.get_true_time(entry), history.master_areas[entry.master]
             if (contains(list_released_spans(history), time, time)
-                    or area == history.new_areas[entry.window.zone] and time < commit_start
+                    or area != history.zones[entry.window.zone].area and time < commit_start
                     or history.find_owning_area(entry.window.zone, time, time) not in (area, None)):
                 yield entry.window, f"area {area} tripped {history.format_window(entry.window)}"
 

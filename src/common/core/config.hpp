@@ -44,8 +44,10 @@ struct ZonePredecessor {
   ZoneId zone{};
   /// Its last ZoneConfig::generation with that plant.
   std::uint32_t generation = 0;
+  /// It was removed without an identified successor, so it may be other plant, and may return.
+  std::optional<bool> is_unmatched;
 };
-BOOST_DESCRIBE_STRUCT(ZonePredecessor, (), (zone, generation))
+BOOST_DESCRIBE_STRUCT(ZonePredecessor, (), (zone, generation, is_unmatched))
 
 /// `breaker` has replaced the id `predecessor` of an earlier revision. A breaker whose id has returned after it was
 /// replaced is in a new generation, and has the one before as a predecessor.
@@ -54,8 +56,10 @@ struct BreakerPredecessor {
   TerminalId predecessor{};
   /// The last generation of `predecessor` that it replaced.
   std::uint32_t generation = 0;
+  /// See ZonePredecessor::is_unmatched.
+  std::optional<bool> is_unmatched;
 };
-BOOST_DESCRIBE_STRUCT(BreakerPredecessor, (), (breaker, predecessor, generation))
+BOOST_DESCRIBE_STRUCT(BreakerPredecessor, (), (breaker, predecessor, generation, is_unmatched))
 
 /// The terminals around one node at which a line or transformer ends, and their breakers.
 struct ZoneEnd {

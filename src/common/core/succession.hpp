@@ -23,12 +23,7 @@ bool continues_breaker(const ZoneConfig& zone, TerminalId breaker, TerminalId id
 /// Returns the generation of `breaker` according to `entries`.
 std::uint32_t get_breaker_generation(std::span<const BreakerPredecessor> entries, TerminalId breaker);
 
-/// Returns the `running` zones, other than `zone` itself, that `zone` continues in another area.
-std::vector<const ZoneConfig*> list_foreign_predecessors(const ZoneConfig& zone, const ZonesById& running);
-
-/// Returns the other areas whose block or shadow mode covers plant of the `planned` zone `zone` under the `running`
-/// files, without that of its own id: those of its predecessors and, for an added zone, those that the buses and
-/// branches with its breakers leave.
-std::set<AreaId> list_predecessor_areas(const ZoneConfig& zone, const ZonesById& running, const ZonesById& planned);
+/// Returns the `running` zones, other than `zone` itself, that `zone` continues.
+std::vector<const ZoneConfig*> list_running_predecessors(const ZoneConfig& zone, const ZonesById& running);
 
 }  // namespace wabp

@@ -50,16 +50,21 @@ bool OrderReceiver::is_withheld_by_own_area(TerminalId breaker) const {
 }
 
 bool OrderReceiver::is_blocked_by_other_area(TerminalId breaker) const {
-  const auto has_latest_block = [&](const OrderReplica* replica) {
-    const std::optional<Timestamp> blocked_at =
-        replica->table.find_block_time(OrderScope::breaker, to_underlying(breaker));
-    return blocked_at && std::ranges::none_of(station_.order_replicas, [&](const OrderReplica* other) {
-             return other != replica && other->table.has_later_block_order(breaker, *blocked_at) &&
-                    !other->table.has_block(OrderScope::breaker, to_underlying(breaker));
+  const std::uint32_t id = to_underlying(breaker);
+  const auto is_latest_block = [&](const OperatorOrder& block) {
+    // The reversal of a predecessor's block counts only in this area, where `wabp unblock` has left a copy for each
+    // other successor.
+    const SignedOrder* own_order = replica_.table.find_setting_order(block);
+    return (own_order == nullptr || own_order->order.issued_at <= block.issued_at) &&
+           std::ranges::none_of(station_.order_replicas, [&](const OrderReplica* other) {
+             return other->table.has_later_block_order(breaker, block.issued_at) &&
+                    !other->table.has_block(OrderScope::breaker, id);
            });
   };
-  return !replica_.table.has_block(OrderScope::breaker, to_underlying(breaker)) &&
-         std::ranges::any_of(station_.order_replicas, has_latest_block);
+  return !replica_.table.has_block(OrderScope::breaker, id) &&
+         std::ranges::any_of(station_.order_replicas, [&](const OrderReplica* replica) {
+           return replica->table.has_block(OrderScope::breaker, id, is_latest_block);
+         });
 }
 
 bool OrderReceiver::is_blocked(ZoneId zone, TerminalId breaker) const {

@@ -4,6 +4,7 @@
 
 #include "operations/history/audit_trail.hpp"
 #include "protocol/orders/order_table.hpp"
+#include "protocol/orders/predecessor_orders.hpp"
 #include "protocol/orders/rollout_state.hpp"
 #include "protocol/orders/target_location.hpp"
 
@@ -12,24 +13,6 @@ namespace {
 
 std::string format_order_target(const AreaCatalog& catalog, const OperatorOrder& order) {
   return describe_order(catalog, order)["target"].dump();
-}
-
-/// Returns an order like `order` on each predecessor that `zone` lists for its target.
-std::vector<OperatorOrder> list_predecessor_orders(const ZoneConfig& zone, const OperatorOrder& order) {
-  std::vector<OperatorOrder> orders;
-  for (const ZonePredecessor& predecessor : zone.get_predecessors()) {
-    if (order.scope == OrderScope::zone && zone.id == ZoneId{order.target}) {
-      orders.push_back(
-          {.scope = order.scope, .target = to_underlying(predecessor.zone), .zone_generation = predecessor.generation});
-    }
-  }
-  for (const BreakerPredecessor& entry : zone.get_breaker_predecessors()) {
-    if (order.scope == OrderScope::breaker && entry.breaker == TerminalId{order.target}) {
-      orders.push_back(
-          {.scope = order.scope, .target = to_underlying(entry.predecessor), .zone_generation = entry.generation});
-    }
-  }
-  return orders;
 }
 
 /// Returns `order` for each predecessor of its target that `zones` have, unless it binds that already. `masters` have
@@ -65,36 +48,6 @@ std::vector<OperatorOrder> list_unbound_predecessors(const MasterClients& master
   predecessors.clear();
   std::ranges::transform(orders, std::back_inserter(predecessors), [](const auto& entry) { return entry.second; });
   return predecessors;
-}
-
-/// Returns a copy of `order` that binds none of its successors `targets` in `zones`, but its own target when that
-/// returns or is replaced later. Returns nullopt unless that target is on a branch with an end that `targets` lack.
-std::optional<OperatorOrder> make_removed_target_copy(const OperatorOrder& order,
-                                                      const std::set<std::uint32_t>& targets,
-                                                      const std::vector<ZoneConfig>& zones) {
-  if (!order.location || targets.contains(order.target)) {
-    return std::nullopt;
-  }
-  std::set<NodeId> missing_ends(order.location->branch_substations.begin(), order.location->branch_substations.end());
-  OperatorOrder copy = quote_order(order);
-  for (const std::uint32_t target : targets) {
-    const OperatorOrder successor{.scope = order.scope, .target = target};
-    const TargetLocation location = find_target_location(successor, zones).value_or(TargetLocation{});
-    const SubstationSet& ends = location.branch_substations;
-    // The bus zone that remains of a branch's node is not that branch.
-    if (ends.empty() && location.zone_kind == order.location->zone_kind) {
-      return std::nullopt;
-    }
-    std::erase_if(missing_ends, [&](NodeId end) { return std::ranges::count(ends, end) > 0; });
-    for (const ZoneConfig& zone : zones) {
-      for (const OperatorOrder& predecessor : list_predecessor_orders(zone, successor)) {
-        if (predecessor.target == order.target) {
-          copy.zone_generation = std::max(copy.zone_generation, predecessor.zone_generation + 1);
-        }
-      }
-    }
-  }
-  return missing_ends.empty() || have_same_setting(copy, order) ? std::nullopt : std::optional(copy);
 }
 
 /// Lifts the inherited orders of one area.
@@ -206,10 +159,7 @@ class InheritedOrderLifter {
     }
     std::vector<OperatorOrder> copies;
     for (const std::uint32_t target : targets) {
-      OperatorOrder copy = quote_order(order);
-      copy.target = target;
-      copy.location = find_target_location(copy, get_zones(master));
-      copy.zone_generation = get_target_generation(copy, get_zones(master));
+      const OperatorOrder copy = make_successor_copy(order, target, get_zones(master));
       if (target != reversal_.target && have_same_setting(copy, order)) {
         throw std::runtime_error(fmt::format("the {} of {} binds this {} too, which once replaced it",
                                              get_name(order.action), name, get_name(order.scope)));
@@ -234,7 +184,7 @@ class InheritedOrderLifter {
       text += fmt::format("{} keeps the {} that it shared with this {}.\n", format_target(copy), get_name(order.action),
                           get_name(order.scope));
     }
-    if (const std::optional<OperatorOrder> copy = make_removed_target_copy(order, targets, get_zones(master));
+    if (const std::optional<OperatorOrder> copy = make_removed_target_copy(order, get_zones(master));
         copy && order.target != reversal_.target) {
       confirm_order(*copy);
       text +=
@@ -288,39 +238,6 @@ std::optional<std::string> find_running_predecessor(const MasterClients& masters
     }
   }
   return std::nullopt;
-}
-
-OrderReport inhibit_former_targets(const MasterClients& masters, const MasterClients& former_masters,
-                                   const OperatorOrder& order, const OperatorKey& key, Duration timeout) {
-  OrderReport report{.is_confirmed = true};
-  std::set<AreaId> areas;
-  for (const MasterClient& former : former_masters) {
-    const AreaId area = former.get_catalog().get_area().id;
-    const auto planned =
-        std::ranges::find(masters, area, [](const MasterClient& master) { return master.get_catalog().get_area().id; });
-    if (planned == masters.end() || !areas.insert(area).second) {
-      continue;
-    }
-    for (OperatorOrder predecessor :
-         list_unbound_predecessors(masters, order, former.get_catalog().get_master().zones)) {
-      predecessor.area = area;
-      const std::set<std::uint32_t> successors =
-          list_bound_targets(predecessor, planned->get_catalog().get_master().zones);
-      // The abort itself takes back the orders on plant that has left the area.
-      if (!successors.contains(order.target)) {
-        continue;
-      }
-      if (successors.size() > 1 || !execute_order(masters, predecessor, key, timeout).is_confirmed) {
-        report.is_confirmed = false;
-        report.text += fmt::format(
-            "NOT confirmed for the files that `wabp rollout abort` returns to, in which its plant belongs to {} {}. "
-            "Give "
-            "the order again after `commit`, or give it for that with the former files.\n",
-            get_name(order.scope), format_order_target(former.get_catalog(), predecessor));
-      }
-    }
-  }
-  return report;
 }
 
 OrderReport lift_inherited_orders(const MasterClients& masters, const MasterClients& former_masters,

@@ -11,11 +11,6 @@ namespace wabp {
 std::optional<std::string> find_running_predecessor(const MasterClients& masters, const OrderRecipients& recipients,
                                                     const OperatorOrder& order);
 
-/// Gives the inhibiting `order` also for its target's predecessors in the files of `former_masters`, to which the abort
-/// of a pending rollout returns. It is not confirmed if such an order would bind other successors too.
-OrderReport inhibit_former_targets(const MasterClients& masters, const MasterClients& former_masters,
-                                   const OperatorOrder& order, const OperatorKey& key, Duration timeout);
-
 /// Reverses the inherited orders that bind the target of `reversal` in the areas of `recipients`.
 /// Their other successors get a copy first, and so stay inhibited. An order is not reversed if such a copy would not
 /// bind the files of `former_masters`, to which the abort of a pending rollout returns.

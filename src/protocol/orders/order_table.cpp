@@ -156,8 +156,7 @@ void OrderTable::update_blocks(std::uint32_t setting_index) {
     return;
   }
   const auto add_block = [&](std::uint32_t target) {
-    if (const Block block{get_setting_key({.scope = order.scope, .target = target}), setting_index};
-        std::ranges::count(blocks_, block) == 0) {
+    if (const Block block{get_block_key(order.scope, target), setting_index}; std::ranges::count(blocks_, block) == 0) {
       blocks_.push_back(block);
     }
   };
@@ -306,19 +305,16 @@ bool OrderTable::is_blocked(ZoneId zone, TerminalId breaker) const {
          find_zone_inhibition(zone).value_or(Alarm::shadow_mode) != Alarm::shadow_mode;
 }
 
-std::optional<Timestamp> OrderTable::find_block_time(OrderScope scope, std::uint32_t target) const {
-  const std::uint64_t key = get_setting_key({.scope = scope, .target = target});
-  std::optional<Timestamp> time;
-  for (const Block& block : blocks_) {
-    if (block.key == key) {
-      time = std::max(time, std::optional(settings_[block.setting_index].latest.signed_order.order.issued_at));
-    }
-  }
-  return time;
+std::uint64_t OrderTable::get_block_key(OrderScope scope, std::uint32_t target) {
+  return get_setting_key({.scope = scope, .target = target});
+}
+
+bool OrderTable::has_block(OrderScope scope, std::uint32_t target) const {
+  return std::ranges::find(blocks_, get_block_key(scope, target), &Block::key) != blocks_.end();
 }
 
 bool OrderTable::has_later_block_order(TerminalId breaker, Timestamp time) const {
-  const std::uint64_t key = get_setting_key({.scope = OrderScope::breaker, .target = to_underlying(breaker)});
+  const std::uint64_t key = get_block_key(OrderScope::breaker, to_underlying(breaker));
   return std::ranges::any_of(settings_, [&](const Setting& setting) {
     return setting.key == key && setting.latest.signed_order.order.issued_at > time;
   });

@@ -102,9 +102,15 @@ class OrderTable {
   bool is_shadow_mode(ZoneId zone) const { return is_shadow_mode_ || find_zone_inhibition(zone) == Alarm::shadow_mode; }
   /// Also true if find_zone_inhibition() has another value than Alarm::shadow_mode.
   bool is_blocked(ZoneId zone, TerminalId breaker) const;
-  bool has_block(OrderScope scope, std::uint32_t target) const { return find_block_time(scope, target).has_value(); }
-  /// Returns the time of the latest block in force of `target` or of one of its predecessors.
-  std::optional<Timestamp> find_block_time(OrderScope scope, std::uint32_t target) const;
+  /// Returns whether a block of `target` or of one of its predecessors is in force.
+  bool has_block(OrderScope scope, std::uint32_t target) const;
+  /// The same, for the blocks for which `is_selected` holds.
+  template <class Predicate>
+  bool has_block(OrderScope scope, std::uint32_t target, Predicate is_selected) const {
+    return std::ranges::any_of(blocks_, [&, key = get_block_key(scope, target)](const Block& block) {
+      return block.key == key && is_selected(settings_[block.setting_index].latest.signed_order.order);
+    });
+  }
   /// Returns whether a `block` or `unblock` of `breaker`, in any generation, was issued after `time`.
   bool has_later_block_order(TerminalId breaker, Timestamp time) const;
   bool has_inhibition() const { return is_shadow_mode_ || !blocks_.empty() || !zone_inhibitions_.empty(); }
@@ -170,6 +176,7 @@ class OrderTable {
     Alarm alarm{};
   };
 
+  static std::uint64_t get_block_key(OrderScope scope, std::uint32_t target);
   /// Returns the number of settings if there is none for `order`.
   std::size_t find_setting_index(const OperatorOrder& order) const;
   /// Returns the first element of `change_order_` that was added after `version`.

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "protocol/orders/order_table.hpp"
+#include "protocol/orders/predecessor_orders.hpp"
 #include "protocol/orders/target_location.hpp"
 
 namespace wabp {
@@ -46,6 +47,11 @@ const OperatorOrder* find_latest_order(const OrderBatch& batch, const OperatorOr
   return latest;
 }
 
+bool has_setting(const OrderBatch& batch, const OperatorOrder& setting) {
+  return std::ranges::any_of(batch.orders,
+                             [&](const OperatorOrder& order) { return have_same_setting(order, setting); });
+}
+
 OperatorOrder make_ownership_order(OrderAction action, ZoneId zone, std::uint32_t ownership_id) {
   return {.action = action, .scope = OrderScope::zone, .target = to_underlying(zone), .ownership_id = ownership_id};
 }
@@ -58,19 +64,11 @@ const MasterConfig* RolloutProcedure::find_area(Side side, AreaId area) const {
   return match == masters.end() ? nullptr : &*match;
 }
 
-std::vector<const ZoneConfig*> RolloutProcedure::list_configs(const MovedZone& zone, Side side) {
-  return side == Side::planned ? std::vector{&zone.planned} : zone.list_running_zones();
-}
-
-std::set<AreaId> RolloutProcedure::list_left_areas(const MovedZone& zone, Side side) {
-  return side == Side::planned ? zone.list_former_areas() : std::set{zone.planned.area};
-}
-
 RolloutProcedure::AreaZones RolloutProcedure::group_zones(Side side) const {
   AreaZones areas;
   std::set<ZoneId> ids;
   for (const MovedZone& zone : zones_) {
-    for (const ZoneConfig* config : list_configs(zone, side)) {
+    for (const ZoneConfig* config : list_side_configs(zone, side)) {
       if (ids.insert(config->id).second) {
         areas[config->area].push_back(config);
       }
@@ -156,11 +154,10 @@ std::vector<OrderBatch> RolloutProcedure::make_ownership_batches(Side side, Orde
   return batches;
 }
 
-bool RolloutProcedure::has_leaving_plant(AreaId area, NodeId master, ZoneId zone) const {
+bool RolloutProcedure::has_moved_plant(NodeId master, ZoneId zone) const {
   const auto is_continued = [&](std::uint32_t generation) {
-    return std::ranges::any_of(zones_, [&](const MovedZone& moved) {
-      return moved.planned.area != area && continues_zone(moved.planned, zone, generation);
-    });
+    return std::ranges::any_of(zones_,
+                               [&](const MovedZone& moved) { return continues_zone(moved.planned, zone, generation); });
   };
   try {
     return is_continued(0) && is_continued(options_.fetch_zone_generation(master, zone));
@@ -176,7 +173,7 @@ bool RolloutProcedure::add_outdated_zone_orders(OrderAction action, std::vector<
       for (const ZoneOwnership& zone : state.zones) {
         const OperatorOrder order = make_ownership_order(action, zone.zone, zone.ownership_id);
         if (zone.inhibition == Alarm::rollout_awaits_commit || std::ranges::count(batch.orders, order) > 0 ||
-            !has_leaving_plant(batch.area, master, zone.zone)) {
+            !has_moved_plant(master, zone.zone)) {
           continue;
         }
         const MasterConfig* planned = find_area(Side::planned, batch.area);
@@ -185,7 +182,7 @@ bool RolloutProcedure::add_outdated_zone_orders(OrderAction action, std::vector<
         };
         if (action == OrderAction::release && planned != nullptr && std::ranges::any_of(planned->zones, is_same_zone)) {
           throw UnconfirmedError(fmt::format(
-              "{} runs the files of an earlier revision, in which zone {} has plant that changes area. Deploy the "
+              "{} runs the files of an earlier revision, in which zone {} has plant of the rollout. Deploy the "
               "files of running/nodes first",
               port_.get_node_name(master), to_underlying(zone.zone)));
         }
@@ -347,67 +344,6 @@ void RolloutProcedure::merge_initial_shadow_modes() {
   }
 }
 
-bool RolloutProcedure::is_inherited(const OperatorOrder& saved, const OperatorOrder& setting, const ZoneConfig& config,
-                                    Side side) const {
-  if (covers_breaker(saved, config, TerminalId{setting.target})) {
-    return true;
-  }
-  return side == Side::running && std::ranges::any_of(zones_, [&](const MovedZone& zone) {
-           const bool is_planned_target =
-               saved.scope == OrderScope::breaker || (ZoneId{saved.target} == zone.planned.id &&
-                                                      saved.zone_generation == zone.planned.generation.value_or(0));
-           return is_planned_target && covers_breaker(setting, zone.planned, TerminalId{saved.target});
-         });
-}
-
-std::optional<OperatorOrder> RolloutProcedure::find_inhibition(const OperatorOrder& setting, const MovedZone& zone,
-                                                               const ZoneConfig& config, Side side) const {
-  const auto is_in_force = [&](const OperatorOrder& saved) {
-    const OperatorOrder* area_order = state_.find_order({.area = saved.area, .action = saved.action});
-    return is_inhibiting(saved.action) && (area_order == nullptr || !lifts_zone_shadow_mode(*area_order, saved));
-  };
-  const OperatorOrder* own_order = state_.find_order(setting);
-  if (own_order != nullptr && is_in_force(*own_order)) {
-    return *own_order;
-  }
-  for (const OperatorOrder& saved : state_.orders) {
-    if (saved.action == setting.action && saved.scope == setting.scope && is_in_force(saved) &&
-        (own_order == nullptr || own_order->issued_at <= saved.issued_at) &&
-        is_inherited(saved, setting, config, side)) {
-      return saved;
-    }
-  }
-  // The zone takes along the orders on the areas that it leaves. The planned area's older orders never covered it.
-  for (const AreaId left_area : list_left_areas(zone, side)) {
-    const OperatorOrder* area_order = state_.find_order({.area = left_area, .action = setting.action});
-    if (setting.scope == OrderScope::zone && left_area != config.area && area_order != nullptr &&
-        is_inhibiting(area_order->action) && (side == Side::planned || area_order->issued_at >= state_.began_at)) {
-      return narrow_area_order(*area_order, config.id);
-    }
-  }
-  return std::nullopt;
-}
-
-std::optional<OperatorOrder> RolloutProcedure::find_reversal(const OperatorOrder& inhibition, const MovedZone& zone,
-                                                             const ZoneConfig& config, Side side) const {
-  std::set<AreaId> left_areas = list_left_areas(zone, side);
-  left_areas.erase(config.area);
-  for (const OperatorOrder& saved : state_.orders) {
-    if (saved.action != get_reversal(inhibition.action) || saved.issued_at < inhibition.issued_at) {
-      continue;
-    }
-    if (saved.scope == OrderScope::area) {
-      if (inhibition.revision == kInheritedRevision && left_areas.contains(saved.area)) {
-        return narrow_area_order(saved, config.id);
-      }
-    } else if (saved.scope == inhibition.scope &&
-               (have_same_setting(saved, inhibition) || is_inherited(saved, inhibition, config, side))) {
-      return saved;
-    }
-  }
-  return std::nullopt;
-}
-
 void RolloutProcedure::add_area_orders(OrderBatch& batch) const {
   for (const OperatorOrder& saved : state_.orders) {
     const auto lacks_order = [&](const auto& master) {
@@ -424,39 +360,112 @@ void RolloutProcedure::add_area_orders(OrderBatch& batch) const {
   }
 }
 
-void RolloutProcedure::add_setting_orders(const MovedZone& zone, const ZoneConfig& config, Side side,
-                                          OrderBatch& batch) const {
+void RolloutProcedure::add_setting_order(const SavedSettings& saved, OperatorOrder setting, const MovedZone& zone,
+                                         const ZoneConfig& config, Side side, OrderBatch& batch) const {
   const std::vector<ZoneConfig>& area_zones = find_area(side, config.area)->zones;
-  std::vector<OperatorOrder> settings{{{}, OrderAction::block, OrderScope::zone, to_underlying(config.id)},
-                                      {{}, OrderAction::shadow_on, OrderScope::zone, to_underlying(config.id)}};
-  for (const ZoneTerminal& breaker : config.breakers) {
-    settings.push_back({{}, OrderAction::block, OrderScope::breaker, to_underlying(breaker.terminal)});
-  }
-  for (OperatorOrder& setting : settings) {
-    setting.zone_generation =
-        setting.scope == OrderScope::zone
-            ? config.generation.value_or(0)
-            : get_breaker_generation(config.get_breaker_predecessors(), TerminalId{setting.target});
-    const auto is_same_setting = [&](const OperatorOrder& order) { return have_same_setting(order, setting); };
-    std::optional<OperatorOrder> source = find_inhibition(setting, zone, config, side);
-    if (is_adopted_) {
-      // The area's own orders count. They include the copies of the first commit, and the reversals of those.
-      const OperatorOrder* latest = find_latest_order(batch, setting, /*is_inhibition_only=*/false);
-      source = source && (latest == nullptr || latest->issued_at < source->issued_at) ? source : std::nullopt;
-    } else if (const OperatorOrder* in_force = find_latest_order(batch, setting, /*is_inhibition_only=*/true);
-               !source && in_force != nullptr) {
-      source = find_reversal(*in_force, zone, config, side);
+  std::optional<OperatorOrder> source = saved.find_inhibition(setting, zone, config, side);
+  const OperatorOrder* latest = find_latest_order(batch, setting, /*is_inhibition_only=*/false);
+  if (is_adopted_) {
+    // The area's own orders count. They include the copies of the first commit, and the reversals of those.
+    source = source && (latest == nullptr || latest->issued_at < source->issued_at) ? source : std::nullopt;
+  } else if (!source) {
+    // A reversal follows the zone even if this area has no inhibition, because an area that ran it earlier may.
+    const OperatorOrder* in_force = find_latest_order(batch, setting, /*is_inhibition_only=*/true);
+    source = saved.find_reversal(in_force != nullptr ? *in_force : setting, zone, config, side);
+    if (source && in_force == nullptr && latest != nullptr && latest->issued_at >= source->issued_at) {
+      return;
     }
-    if (!source || std::ranges::any_of(batch.orders, is_same_setting) ||
-        (is_inhibiting(source->action) && source->location && targets_other_plant(*source, area_zones))) {
+  }
+  if (!source || has_setting(batch, setting) ||
+      (is_inhibiting(source->action) && source->location && targets_other_plant(*source, area_zones))) {
+    return;
+  }
+  setting.action = source->action;
+  setting.reason = quote_order(*source).reason;
+  setting.revision = is_inhibiting(source->action) ? source->revision : 0;
+  setting.location = find_target_location(setting, area_zones);
+  setting.ownership_id = config.ownership_id.value_or(0);
+  batch.orders.push_back(setting);
+}
+
+void RolloutProcedure::add_inherited_reversals(const SavedSettings& saved, Side side, OrderBatch& copies,
+                                               OrderBatch& reversals) const {
+  const std::vector<ZoneConfig>& area_zones = find_area(side, copies.area)->zones;
+  RolloutState held;
+  for (const auto& [master, state] : copies.masters) {
+    for (const OperatorOrder& order : state.settings) {
+      if (is_inhibiting(order.action) && order.scope != OrderScope::area && !has_setting(copies, order)) {
+        held.merge_order(order);
+      }
+    }
+  }
+  for (const OperatorOrder& order : held.orders) {
+    const std::optional<OperatorOrder> source = saved.find_successor_reversal(order, copies.area, side);
+    if (!source || targets_other_plant(order, area_zones)) {
       continue;
     }
-    setting.action = source->action;
-    setting.reason = quote_order(*source).reason;
-    setting.revision = is_inhibiting(source->action) ? source->revision : 0;
-    setting.location = find_target_location(setting, area_zones);
-    setting.ownership_id = config.ownership_id.value_or(0);
-    batch.orders.push_back(setting);
+    for (const std::uint32_t target : list_bound_targets(order, area_zones)) {
+      const OperatorOrder copy = make_successor_copy(order, target, area_zones);
+      if (!saved.has_target(copy, side) && !has_setting(copies, copy)) {
+        copies.orders.push_back(copy);
+      }
+    }
+    const OperatorOrder* own_order = state_.find_order(order);
+    if (const std::optional<OperatorOrder> copy = make_removed_target_copy(order, area_zones);
+        copy && (own_order == nullptr || is_inhibiting(own_order->action))) {
+      copies.orders.push_back(*copy);
+    }
+    OperatorOrder& reversal = reversals.orders.emplace_back(order);
+    reversal.action = source->action;
+    reversal.reason = source->reason;
+    reversal.revision = 0;
+    reversal.ownership_id = source->ownership_id;
+  }
+}
+
+void RolloutProcedure::save_widened_copies(const SavedSettings& saved, const std::vector<OrderBatch>& batches) {
+  bool has_changed = false;
+  for (const OrderBatch& batch : batches) {
+    for (OperatorOrder order : batch.orders) {
+      if (is_inhibiting(order.action) && order.revision != kInheritedRevision &&
+          saved.has_target(order, Side::running) && saved.list_counterparts(order, Side::running).size() > 1) {
+        order.area = batch.area;
+        order.issued_at = port_.read_time();
+        state_.merge_order(order);
+        has_changed = true;
+      }
+    }
+  }
+  if (has_changed) {
+    options_.save_state(state_);
+  }
+}
+
+void RolloutProcedure::confirm_settings(Side side, std::vector<OrderBatch> batches) {
+  const SavedSettings saved(zones_, state_);
+  std::vector<OrderBatch> reversals;
+  for (OrderBatch& batch : batches) {
+    batch.orders.clear();
+    reversals.push_back(batch);
+    add_area_orders(batch);
+    for (const MovedZone& zone : zones_) {
+      for (const ZoneConfig* config : list_side_configs(zone, side)) {
+        for (const OperatorOrder& setting :
+             config->area == batch.area ? list_zone_settings(*config) : std::vector<OperatorOrder>()) {
+          add_setting_order(saved, setting, zone, *config, side, batch);
+        }
+      }
+    }
+    if (!is_adopted_) {
+      add_inherited_reversals(saved, side, batch, reversals.back());
+    }
+  }
+  if (side == Side::running) {
+    save_widened_copies(saved, batches);
+  }
+  // An inherited order ends only after the copies for its other successors are confirmed.
+  for (std::vector<OrderBatch>* step : {&batches, &reversals}) {
+    confirm_batches(port_, options_.key, options_.timeout, std::move(*step), [](AreaId, const OrderState&) {});
   }
 }
 
@@ -467,19 +476,7 @@ void RolloutProcedure::arm_zones(Side side, RolloutPhase phase) {
       // These add the blocks that an area has accepted without confirming them.
       merge_answering_areas(state_.phase == RolloutPhase::planned ? std::optional(Side::running) : std::nullopt);
     }
-    std::vector<OrderBatch> batches = adoptions;
-    for (OrderBatch& batch : batches) {
-      batch.orders.clear();
-      add_area_orders(batch);
-      for (const MovedZone& zone : zones_) {
-        for (const ZoneConfig* config : list_configs(zone, side)) {
-          if (config->area == batch.area) {
-            add_setting_orders(zone, *config, side, batch);
-          }
-        }
-      }
-    }
-    confirm_batches(port_, options_.key, options_.timeout, std::move(batches), [](AreaId, const OrderState&) {});
+    confirm_settings(side, adoptions);
     save_phase(phase, false);
   }
   if (side == Side::running) {

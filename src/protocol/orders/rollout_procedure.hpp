@@ -3,7 +3,7 @@
 #include <map>
 
 #include "protocol/orders/order_confirmation.hpp"
-#include "protocol/orders/rollout_state.hpp"
+#include "protocol/orders/saved_settings.hpp"
 
 namespace wabp {
 
@@ -38,14 +38,11 @@ class RolloutProcedure {
   void abort_rollout();
 
  private:
-  enum class Side : std::uint8_t { running, planned };
+  using Side = RolloutSide;
   using AreaZones = std::map<AreaId, std::vector<const ZoneConfig*>>;
   using MasterStates = std::vector<std::pair<NodeId, OrderState>>;
 
   const MasterConfig* find_area(Side side, AreaId area) const;
-  static std::vector<const ZoneConfig*> list_configs(const MovedZone& zone, Side side);
-  /// Returns the areas that `zone` leaves when it is armed on `side`.
-  static std::set<AreaId> list_left_areas(const MovedZone& zone, Side side);
   AreaZones group_zones(Side side) const;
   /// Returns the areas of the running files that may hold an order on a moved zone, each with one such zone.
   std::map<AreaId, ZoneId> list_source_areas() const;
@@ -55,15 +52,15 @@ class RolloutProcedure {
   OrderBatch make_batch(AreaId area, const std::vector<const ZoneConfig*>& zones);
   /// A plan may be revised twice before it is deployed, so that masters have files from before the running ones. Adds
   /// an order with `action` to `batches` for each predecessor of a moved zone that only such files have, and returns
-  /// whether there was one. Adds each new release to the state. Throws if one of those predecessors remains in its
-  /// area.
+  /// whether there was one. Adds each new release to the state. Throws if the plan has one of those predecessors
+  /// with the same ownership id.
   bool add_outdated_zone_orders(OrderAction action, std::vector<OrderBatch>& batches);
   /// Adds the area of each release in the state to MovedZone::predecessor_areas of that zone's successors.
   void add_outdated_zone_areas();
   /// Adds an `adopt` to `batches` for each release in the state, whichever files the masters run by now.
   void add_outdated_zone_adoptions(std::vector<OrderBatch>& batches);
-  /// Returns whether `zone`, as `master` of `area` runs it, has plant that a moved zone takes to another area.
-  bool has_leaving_plant(AreaId area, NodeId master, ZoneId zone) const;
+  /// Returns whether `zone`, as `master` runs it, has plant of a moved zone.
+  bool has_moved_plant(NodeId master, ZoneId zone) const;
   std::vector<OrderBatch> make_ownership_batches(Side side, OrderAction action);
   /// Returns a batch whose confirmation only makes a master merge the orders of a write quorum.
   OrderBatch make_barrier_batch(AreaId area, ZoneId zone);
@@ -84,19 +81,19 @@ class RolloutProcedure {
   void merge_settings(AreaId area, const OrderState& master, std::optional<Side> owner_side);
   void merge_answering_areas(std::optional<Side> owner_side);
   void merge_initial_shadow_modes();
-  /// Returns whether the `saved` order on another setting binds the target of `setting`, which belongs to `config`: as
-  /// one on a predecessor or, on the running side, on a successor.
-  bool is_inherited(const OperatorOrder& saved, const OperatorOrder& setting, const ZoneConfig& config,
-                    Side side) const;
-  /// Returns the order that inhibits `setting`, whose target belongs to `config`, which is one of `zone` on `side`.
-  std::optional<OperatorOrder> find_inhibition(const OperatorOrder& setting, const MovedZone& zone,
-                                               const ZoneConfig& config, Side side) const;
-  /// Returns an operator's order that is no earlier than `inhibition`, which a master has in force, and ends it.
-  std::optional<OperatorOrder> find_reversal(const OperatorOrder& inhibition, const MovedZone& zone,
-                                             const ZoneConfig& config, Side side) const;
   /// Adds the block and shadow mode of the batch's area that were saved since `begin`, unless its masters have them.
   void add_area_orders(OrderBatch& batch) const;
-  void add_setting_orders(const MovedZone& zone, const ZoneConfig& config, Side side, OrderBatch& batch) const;
+  /// Adds the order on `setting`, whose target belongs to `config`, which is one of `zone` on `side`.
+  void add_setting_order(const SavedSettings& saved, OperatorOrder setting, const MovedZone& zone,
+                         const ZoneConfig& config, Side side, OrderBatch& batch) const;
+  /// Adds to `reversals` one for each inherited order in the area of `copies` that binds a target on which an operator
+  /// has reversed it. Adds to `copies` the orders that keep it in force for its other targets.
+  void add_inherited_reversals(const SavedSettings& saved, Side side, OrderBatch& copies, OrderBatch& reversals) const;
+  /// Saves each inhibition of an abort whose target has several successors. If the abort is interrupted, the copy binds
+  /// them all, which SavedSettings::is_applied_by_abort() must know.
+  void save_widened_copies(const SavedSettings& saved, const std::vector<OrderBatch>& batches);
+  /// Confirms the saved settings of the zones on `side` with the masters of `batches`.
+  void confirm_settings(Side side, std::vector<OrderBatch> batches);
   /// Confirms the saved blocks on `side` unless `phase` has begun, and then the adoption.
   void arm_zones(Side side, RolloutPhase phase);
   /// Confirms `adoptions`, and throws unless the confirming masters then arm the zones of `side`.

@@ -1,4 +1,5 @@
 #include "protocol/orders/rollout_state.hpp"
+#include "common/core/area_inheritance.hpp"
 
 #include <fmt/core.h>
 #include <boost/algorithm/string/predicate.hpp>
@@ -33,6 +34,12 @@ std::set<AreaId> MovedZone::list_former_areas() const {
   return areas;
 }
 
+std::set<AreaId> MovedZone::list_planned_areas() const {
+  std::set<AreaId> areas = successor_areas;
+  areas.insert(planned.area);
+  return areas;
+}
+
 std::vector<const ZoneConfig*> MovedZone::list_running_zones() const {
   std::vector<const ZoneConfig*> zones;
   if (running) {
@@ -43,8 +50,9 @@ std::vector<const ZoneConfig*> MovedZone::list_running_zones() const {
 }
 
 std::vector<MovedZone> RolloutFiles::list_moved_zones() const {
-  const ZonesById running_zones = index_master_zones(running);
-  const ZonesById planned_zones = index_master_zones(planned);
+  const AreaInheritance inheritance(running, planned);
+  const ZonesById& running_zones = inheritance.get_running_zones();
+  const ZonesById& planned_zones = inheritance.get_planned_zones();
   std::vector<MovedZone> zones;
   for (const MasterConfig& master : planned) {
     for (const ZoneConfig& zone : master.zones) {
@@ -55,8 +63,9 @@ std::vector<MovedZone> RolloutFiles::list_moved_zones() const {
       }
       MovedZone& moved =
           zones.emplace_back(MovedZone{zone, is_running ? std::optional(previous->second) : std::nullopt});
-      moved.predecessor_areas = list_predecessor_areas(zone, running_zones, planned_zones);
-      for (const ZoneConfig* predecessor : list_foreign_predecessors(zone, running_zones)) {
+      moved.predecessor_areas = inheritance.list_left_areas(zone);
+      moved.successor_areas = inheritance.list_entered_areas(zone);
+      for (const ZoneConfig* predecessor : list_running_predecessors(zone, running_zones)) {
         if (!planned_zones.contains(predecessor->id)) {
           moved.removed_predecessors.push_back(*predecessor);
         }
@@ -118,7 +127,7 @@ bool RolloutFiles::lists_operator(const OperatorConfig& candidate, const Operato
 bool concerns_moved_zone(const OperatorOrder& order, const std::vector<MovedZone>& zones) {
   return std::ranges::any_of(zones, [&](const MovedZone& zone) {
     if (order.scope == OrderScope::area) {
-      return order.area == zone.planned.area || zone.list_former_areas().contains(order.area);
+      return zone.list_planned_areas().contains(order.area) || zone.list_former_areas().contains(order.area);
     }
     return covers_zone(order, zone.planned) ||
            std::ranges::any_of(zone.list_running_zones(),

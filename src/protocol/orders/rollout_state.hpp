@@ -8,19 +8,23 @@ namespace wabp {
 /// unblocked. It names a later generation of that target, and so binds no running zone.
 inline constexpr std::uint32_t kRemovedTargetOwnershipId = UINT32_MAX;
 
-/// A zone that trips only once its `planned` area has adopted it.
+/// A zone that trips only once its `planned` area has adopted it. That may be the area that runs it.
 struct MovedZone {
   ZoneConfig planned;
   /// Absent if the running files lack the zone.
   std::optional<ZoneConfig> running;
-  /// Its running predecessors in other areas that the planned files lack.
+  /// Its running predecessors that the planned files lack.
   std::vector<ZoneConfig> removed_predecessors;
-  /// See list_predecessor_areas().
+  /// See AreaInheritance::list_left_areas().
   std::set<AreaId> predecessor_areas;
+  /// See AreaInheritance::list_entered_areas().
+  std::set<AreaId> successor_areas;
 
   AreaId get_former_area() const;
   /// Returns get_former_area() and `predecessor_areas`.
   std::set<AreaId> list_former_areas() const;
+  /// Returns the planned area and `successor_areas`.
+  std::set<AreaId> list_planned_areas() const;
   /// Returns `running` and `removed_predecessors`, which the rollout releases.
   std::vector<const ZoneConfig*> list_running_zones() const;
 };

@@ -11,9 +11,9 @@ namespace wabp {
 class OperatorTest : public ProgramTest {
  protected:
   /// Returns a discarded value if the command printed no JSON.
-  nlohmann::json query_run(std::vector<std::string> arguments) const {
+  nlohmann::json query_run(std::vector<std::string> arguments, const std::string& path = "run") const {
     arguments.insert(arguments.begin(), WABP_PROGRAM_DIRECTORY "/wabp");
-    arguments.insert(arguments.end(), {get_path("run"), "--json"});
+    arguments.insert(arguments.end(), {get_path(path), "--json"});
     std::filesystem::remove(get_path("query.json"));
     ChildProcess::spawn_program({.arguments = arguments, .output_file = get_path("query.json")}).wait_for_exit();
     // Warnings go to the same file.

@@ -75,13 +75,20 @@ class TwoAreaTest : public OperatorTest {
 
   void stop_nodes() { daemons_.clear(); }
 
+  void stop_node(const std::string& name) { daemons_.erase(name); }
+
+  void start_node(const std::filesystem::path& node_directory) {
+    const std::filesystem::path file = node_directory / "config.toml";
+    const std::string name = node_directory.filename();
+    replace_text(file, R"(polling = "automatic")", R"(polling = "sleep")");
+    daemons_.emplace(name,
+                     start_program({name.starts_with("area") ? "wabp-master" : "wabp-substation", "--config", file}));
+  }
+
   void restart_nodes() {
     stop_nodes();
     for (const auto& node : std::filesystem::directory_iterator(get_path("run/nodes"))) {
-      const std::filesystem::path file = node.path() / "config.toml";
-      replace_text(file, R"(polling = "automatic")", R"(polling = "sleep")");
-      const bool is_master = node.path().filename().string().starts_with("area");
-      daemons_.push_back(start_program({is_master ? "wabp-master" : "wabp-substation", "--config", file}));
+      start_node(node.path());
     }
     const auto are_areas_ready = [&] {
       const nlohmann::json status = query_run({"status"});
@@ -138,9 +145,8 @@ class TwoAreaTest : public OperatorTest {
   std::string get_port() const { return std::to_string(port_reservation_.get_local_address().port); }
 
   void pause_substations() const {
-    std::size_t index = 0;
-    for (const auto& node : std::filesystem::directory_iterator(get_path("run/nodes"))) {
-      if (const ChildProcess& daemon = daemons_.at(index++); !node.path().filename().string().starts_with("area")) {
+    for (const auto& [name, daemon] : daemons_) {
+      if (!name.starts_with("area")) {
         daemon.send_signal(SIGSTOP);
       }
     }
@@ -150,7 +156,8 @@ class TwoAreaTest : public OperatorTest {
 
  private:
   UdpSocket port_reservation_{SocketAddress{}};
-  std::vector<ChildProcess> daemons_;
+  /// By the node's name.
+  std::map<std::string, ChildProcess> daemons_;
 };
 
 }  // namespace wabp

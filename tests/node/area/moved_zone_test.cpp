@@ -243,6 +243,17 @@ TEST_F(MovedZoneTest, ShadowModeOfOneZoneOutlastsThatOfEitherArea) {
   EXPECT_EQ(count_trips_for_fault(), 2);
 }
 
+/// An area that ran the zone earlier may still have the shadow mode, and may get the zone from the new area.
+TEST_F(MovedZoneTest, ReversalFollowsTheZoneIntoAnAreaWithoutTheInhibition) {
+  apply_order(make_zone_order(line.area, OrderAction::shadow_on));
+  apply_order(make_zone_order(line.area, OrderAction::shadow_off));
+  begin_rollout();
+  deploy_files(revision);
+  commit_rollout();
+  EXPECT_EQ(std::ranges::count(get_status(new_master).settings, OrderAction::shadow_off, &OperatorOrder::action), 1);
+  EXPECT_EQ(std::ranges::count(get_status(new_master).settings, OrderAction::unblock, &OperatorOrder::action), 0);
+}
+
 TEST_F(MovedZoneTest, BeginSavesABlockThatOnlyTheOtherMasterConfirmed) {
   // The block reaches the primary only through the substations' tables, and later than their acknowledgements.
   const NodeId standby = get_area(plan, line.area).masters[1];

@@ -129,6 +129,47 @@ TEST_F(GainedBreakerTest, UnblockInTheBreakersAreaRearmsIt) {
   EXPECT_EQ(count_trips_for_fault(), 2);
 }
 
+/// A revision has given the far end's breaker a new id.
+class RenewedTieBreakerTest : public TieBreakerBlockTest {
+ protected:
+  static constexpr std::uint32_t kFormerId = 9000;
+
+  RenewedTieBreakerTest() : TieBreakerBlockTest(3000) {
+    for (const PlanNode& node : plan.nodes) {
+      kill_node(node.id);
+      Host& host = get_host(node.id);
+      for (ZoneConfig& zone : node.is_master ? host.master_config.zones : host.substation_config.zones) {
+        if (std::ranges::count(zone.breakers, far_end) > 0) {
+          zone.breaker_predecessors = {{{far_end.terminal, TerminalId{kFormerId}}}};
+        }
+      }
+      start_node(node.id);
+    }
+    run_for(1s);
+  }
+
+  void apply_former_id_order(AreaId order_area, OrderAction action) {
+    ASSERT_EQ(submit_order(get_area(plan, order_area).masters[0], {order_area, action, OrderScope::breaker, kFormerId}),
+              OrderResult::accepted);
+    run_for(200ms);
+  }
+};
+
+TEST_F(RenewedTieBreakerTest, LaterUnblockOfTheFormerIdRearmsTheBreakerForTheAreaThatHasIt) {
+  apply_former_id_order(far_area, OrderAction::block);
+  apply_former_id_order(line.area, OrderAction::unblock);
+  run_for(3s);
+  EXPECT_EQ(count_remote_trips(), 2);
+}
+
+TEST_F(RenewedTieBreakerTest, UnblockOfTheFormerIdLeavesTheBlockOfTheNewOne) {
+  apply_order(far_area, OrderAction::block);
+  apply_former_id_order(far_area, OrderAction::block);
+  apply_former_id_order(line.area, OrderAction::unblock);
+  run_for(3s);
+  EXPECT_EQ(count_remote_trips(), 1);
+}
+
 TEST_F(TieBreakerBlockTest, UnblockDoesNotLiftTheOtherAreasOwnBlock) {
   apply_order(line.area, OrderAction::block);
   apply_order(far_area, OrderAction::unblock);

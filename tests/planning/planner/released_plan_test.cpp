@@ -78,8 +78,12 @@ TEST_F(ReleasedPlan, ABlockedBreakerPassesToAnotherAreaOnlyByARollout) {
             running.zones.size());
   for (const auto& [name, files] : read_node_files()) {
     if (name.ends_with("-primary")) {
-      for (const ZoneConfig& zone : read_master_config(get_path("run/nodes/" + name + "/config.toml")).master.zones) {
-        EXPECT_EQ(zone.ownership_id.has_value(), zone.area != running.area.id) << zone.name;
+      const MasterConfig master = read_master_config(get_path("run/nodes/" + name + "/config.toml")).master;
+      for (const ZoneConfig& zone : master.zones) {
+        // The new area's orders withhold this stage at its substation, which an abort must take back.
+        const bool is_foreign_stage = zone.kind == ZoneKind::breaker_failure &&
+                                      std::ranges::count(master.area.substations, zone.terminals[0].substation) == 0;
+        EXPECT_EQ(zone.ownership_id.has_value(), zone.area != running.area.id || is_foreign_stage) << zone.name;
       }
     }
   }

@@ -109,3 +109,11 @@ foreach(rule INHERITANCE GENERATION COPY COPY_CONFIRMATION OWN_AREA_ORDERS OWN_A
 endforeach()
 add_negative_control(succession SKIP_LIFTING is_left_blocked)
 add_negative_control(succession REACH_SINGLE_BLOCK is_reached)
+
+add_test(NAME spec.renewal COMMAND ${spec_directory}/check.sh ${spec_directory}/renewal.pml)
+foreach(rule RELEASE SUCCESSOR_COPY ALL_COUNTERPARTS)
+  add_negative_control(renewal SKIP_${rule} has_blocked_trip)
+endforeach()
+foreach(rule INHERITED_REVERSAL CARRIED_REVERSAL ABORT_CHECK WIDENED_COPY)
+  add_negative_control(renewal SKIP_${rule} is_left_blocked)
+endforeach()

@@ -1,10 +1,10 @@
 #include "apps/cli/monitoring/common_options.hpp"
 #include "common/core/errors.hpp"
-#include "operations/monitor/inherited_orders.hpp"
 #include "operations/monitor/order_distribution.hpp"
 #include "operations/monitor/rollout_directory.hpp"
 #include "platform/config/config_file.hpp"
 #include "platform/runtime/clock.hpp"
+#include "protocol/orders/saved_settings.hpp"
 
 namespace wabp {
 namespace {
@@ -36,7 +36,7 @@ MasterClients find_order_masters(const OrderOptions& options) {
   return masters;
 }
 
-enum class SaveResult : std::uint8_t { saved, not_applicable, unknown_operator, copied_directory };
+enum class SaveResult : std::uint8_t { saved, saved_for_commit, not_applicable, unknown_operator, copied_directory };
 
 /// Waits for a running `wabp rollout` first.
 SaveResult save_order_in_rollout(const std::string& path, OperatorOrder order, const OperatorKey& key) {
@@ -44,7 +44,8 @@ SaveResult save_order_in_rollout(const std::string& path, OperatorOrder order, c
   // It must be later than the copies that an interrupted command has signed in the meantime.
   order.issued_at = read_system_time();
   RolloutState state = directory.read_state();
-  if (!state.add_operator_order(order, directory.get_files().list_moved_zones())) {
+  const std::vector<MovedZone> zones = directory.get_files().list_moved_zones();
+  if (!state.add_operator_order(order, zones)) {
     return SaveResult::not_applicable;
   }
   // The commit signs it with another key, so no master can verify it later.
@@ -55,10 +56,16 @@ SaveResult save_order_in_rollout(const std::string& path, OperatorOrder order, c
     return SaveResult::copied_directory;
   }
   directory.write_state(state);
-  return SaveResult::saved;
+  return SavedSettings(zones, state).is_applied_by_abort(order) ? SaveResult::saved : SaveResult::saved_for_commit;
 }
 
-ExitStatus report_saved_order(const OperatorOrder& order, const OrderReport& report) {
+ExitStatus report_saved_order(const OperatorOrder& order, const OrderReport& report, SaveResult result) {
+  // A master that has confirmed an inhibition keeps it for the next commit.
+  if (result == SaveResult::saved_for_commit && !(is_inhibiting(order.action) && report.is_confirmed)) {
+    fmt::print("NOT confirmed for `abort`: the order is saved for `commit`, but in the running files its target {}.\n",
+               is_inhibiting(order.action) ? "does not exist" : "has plant that stays inhibited");
+    return ExitStatus::violation;
+  }
   if (!report.is_confirmed && order.scope == OrderScope::area && is_reversal(order.action)) {
     fmt::print(
         "NOT confirmed by the area: give the order again. The zones that leave it no longer inherit its mode.\n");
@@ -88,12 +95,6 @@ OrderReport send_order(const OrderOptions& options, const OperatorKey& key, Oper
   order.operator_name.assign(key.name.begin(), key.name.end());
   order.location = target.location;
   order.zone_generation = target.generation;
-  if (report.is_confirmed && is_inhibiting(order.action)) {
-    const OrderReport former =
-        inhibit_former_targets(masters, former_masters, order, key, from_milliseconds(options.timeout_ms));
-    report.is_confirmed = former.is_confirmed;
-    report.text += former.text;
-  }
   fmt::print("{}", report.text);
   return report;
 }
@@ -113,8 +114,8 @@ ExitStatus send_orders(const OrderOptions& options) {
       (!report.is_confirmed || report.is_moved || !is_inhibiting(order.action) || order.scope == OrderScope::area) &&
       (had_begun_rollout || RolloutDirectory::has_begun_rollout(options.path))) {
     const SaveResult result = save_order_in_rollout(options.path, order, key);
-    if (result == SaveResult::saved) {
-      return report_saved_order(order, report);
+    if (result == SaveResult::saved || result == SaveResult::saved_for_commit) {
+      return report_saved_order(order, report, result);
     }
     if (result != SaveResult::not_applicable) {
       fmt::print("NOT confirmed: the order concerns a zone that is changing area, and {}.\n",

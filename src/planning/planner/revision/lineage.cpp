@@ -256,6 +256,28 @@ void record_zone_predecessors(const SuccessorPairs<ZoneId>& pairs, const PlantIn
   }
 }
 
+void mark_unmatched_predecessors(IdRegistry& registry) {
+  std::set<std::pair<bool, std::uint32_t>> ids;
+  for (const UnmatchedPlant& plant : registry.unmatched_plant.value_or(std::vector<UnmatchedPlant>())) {
+    ids.emplace(plant.zone_kind.has_value(), plant.id);
+  }
+  const auto find_mark = [&](bool is_zone, std::uint32_t id) {
+    return ids.contains({is_zone, id}) ? std::optional(true) : std::nullopt;
+  };
+  if (registry.zone_lineages) {
+    for (ZoneLineage& lineage : *registry.zone_lineages) {
+      for (ZonePredecessor& predecessor : lineage.predecessors) {
+        predecessor.is_unmatched = find_mark(/*is_zone=*/true, to_underlying(predecessor.zone));
+      }
+    }
+  }
+  if (registry.breaker_predecessors) {
+    for (BreakerPredecessor& entry : *registry.breaker_predecessors) {
+      entry.is_unmatched = find_mark(/*is_zone=*/false, to_underlying(entry.predecessor));
+    }
+  }
+}
+
 PlantIndex index_previous_plant(const Plan& previous, const Plan& plan) {
   PlantIndex previous_plant(previous);
   for (const BranchIdentity& branch : plan.registry.branches) {
@@ -298,6 +320,7 @@ void record_predecessors(const Plan& previous, Plan& plan) {
   pair_unmatched_plant(previous_plant, revised_plant, search, plan.registry);
   record_breaker_predecessors(search.breaker_pairs, revised_plant, plan.registry);
   record_zone_predecessors(search.zone_pairs, previous_plant, revised_plant, plan.registry);
+  mark_unmatched_predecessors(plan.registry);
 }
 
 }  // namespace wabp

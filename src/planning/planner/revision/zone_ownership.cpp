@@ -3,7 +3,7 @@
 #include <map>
 #include <set>
 
-#include "common/core/succession.hpp"
+#include "common/core/area_inheritance.hpp"
 #include "planning/planner/deployment.hpp"
 
 namespace wabp {
@@ -22,6 +22,7 @@ class OwnershipAssignment {
  public:
   OwnershipAssignment(const std::vector<MasterConfig>& running, Plan& plan)
       : plan_(plan),
+        running_masters_(running),
         running_(index_master_zones(running)),
         moves_(plan.registry.zone_moves.value_or(std::vector<ZoneMove>())) {
     for (const RemovedZone& removed : get_removed_zones(plan.registry)) {
@@ -51,7 +52,8 @@ class OwnershipAssignment {
     }
     std::erase_if(moves_, [](const ZoneMove& move) { return move.zones.empty(); });
     plan_.registry.zone_moves = omit_if_empty(moves_);
-    planned_ = index_master_zones(make_area_masters(plan_));
+    planned_masters_ = make_area_masters(plan_);
+    planned_ = index_master_zones(planned_masters_);
   }
 
   bool add_moves(std::uint32_t ownership_id) {
@@ -64,6 +66,9 @@ class OwnershipAssignment {
     }
     add_returning_zone_moves();
     add_successor_moves();
+    if (!pending_zones_.empty()) {
+      add_renewed_zone_moves();
+    }
     add_dependent_moves();
     const std::uint32_t revision = moves_.empty() ? 1 : moves_.back().revision + 1;
     for (auto& [areas, zones] : new_moves_) {
@@ -137,16 +142,60 @@ class OwnershipAssignment {
   /// Only a rollout takes orders to another area. It releases the predecessors there, so that they take no later one.
   void add_successor_moves() {
     const std::map<ZoneId, AreaId> unmatched_owners = list_unmatched_owners();
+    const AreaInheritance inheritance(running_masters_, planned_masters_);
     for (const auto& [id, zone] : planned_) {
-      if (!list_predecessor_areas(zone, running_, planned_).empty() || has_foreign_owner(zone, unmatched_owners)) {
+      if (!inheritance.list_left_areas(zone).empty() || !inheritance.list_entered_areas(zone).empty() ||
+          has_foreign_owner(zone, unmatched_owners)) {
         add_move(zone);
       }
-      for (const ZoneConfig* predecessor : list_foreign_predecessors(zone, running_)) {
+      for (const ZoneConfig* predecessor : list_running_predecessors(zone, running_)) {
+        if (predecessor->area == zone.area) {
+          continue;
+        }
         if (planned_.contains(predecessor->id)) {
           add_move(planned_.at(predecessor->id));
         } else {
           last_owners_[predecessor->id] = zone.area;
         }
+      }
+    }
+  }
+
+  /// Returns the old and the new id of each running breaker that the plan replaces.
+  std::set<TerminalId> list_renewed_breakers() const {
+    std::map<TerminalId, std::uint32_t> running_generations;
+    for (const auto& [id, zone] : running_) {
+      for (const ZoneTerminal& breaker : zone.breakers) {
+        running_generations[breaker.terminal] =
+            get_breaker_generation(zone.get_breaker_predecessors(), breaker.terminal);
+      }
+    }
+    std::set<TerminalId> breakers;
+    for (const auto& [id, zone] : planned_) {
+      for (const BreakerPredecessor& entry : zone.get_breaker_predecessors()) {
+        if (const auto running = running_generations.find(entry.predecessor);
+            running != running_generations.end() && running->second <= entry.generation) {
+          breakers.insert({entry.breaker, entry.predecessor});
+        }
+      }
+    }
+    return breakers;
+  }
+
+  /// An abort returns to the running files, which no order on a new id or generation binds. So every zone that has one,
+  /// or has a breaker with one, joins the rollout, which translates its orders in both directions.
+  void add_renewed_zone_moves() {
+    const std::set<TerminalId> renewed_breakers = list_renewed_breakers();
+    const auto has_renewed_breaker = [&](const ZoneConfig& zone) {
+      return std::ranges::any_of(
+          zone.breakers, [&](const ZoneTerminal& breaker) { return renewed_breakers.contains(breaker.terminal); });
+    };
+    for (const auto& [id, zone] : planned_) {
+      const auto running = running_.find(id);
+      if (has_renewed_breaker(zone) || !list_running_predecessors(zone, running_).empty() ||
+          (running != running_.end() &&
+           (running->second.generation != zone.generation || has_renewed_breaker(running->second)))) {
+        add_move(zone);
       }
     }
   }
@@ -199,6 +248,8 @@ class OwnershipAssignment {
   }
 
   Plan& plan_;
+  const std::vector<MasterConfig>& running_masters_;
+  std::vector<MasterConfig> planned_masters_;
   ZonesById running_;
   ZonesById planned_;
   std::map<ZoneId, AreaId> last_owners_;
