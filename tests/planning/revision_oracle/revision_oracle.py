@@ -10,6 +10,7 @@ import sys
 import tempfile
 from pathlib import Path
 
+from disturbed_sequence import DisturbedSequence
 from revision_sequence import RevisionSequence
 from running_sequence import RunningSequence
 from station_files import OracleError
@@ -21,6 +22,7 @@ def run_sequence(arguments: argparse.Namespace, seed: int) -> collections.Counte
     directory = Path(tempfile.mkdtemp(prefix=f"revision-oracle-{seed}-"))
     try:
         sequence_type = RunningSequence if arguments.start_nodes else RevisionSequence
+        sequence_type = DisturbedSequence if arguments.disturb_steps else sequence_type
         sequence = sequence_type(seed, directory, arguments.programs, arguments.first_programs or arguments.programs)
         sequence.run_revisions(arguments.revisions)
     except OracleError as error:
@@ -35,6 +37,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("programs", type=Path, help="the directory of wabp and its daemons")
     parser.add_argument("--first-programs", type=Path, help="that of an earlier release, which makes the first plan")
     parser.add_argument("--start-nodes", action="store_true", help="deploy each revision, and give blocks; needs root")
+    parser.add_argument("--disturb-steps", action="store_true",
+                        help="as --start-nodes; also kill, repeat and skip steps, use older copies, and replay faults")
     parser.add_argument("--first-seed", type=int, default=1)
     parser.add_argument("--sequences", type=int, default=20)
     parser.add_argument("--revisions", type=int, default=8, help="in each sequence")

@@ -28,6 +28,8 @@ def remove_names(value: Any) -> Any:
 class RevisionSequence:
     # No master runs.
     revision_options = ["--skip-block-check"]
+    # Beside 1 each for one and for two areas.
+    unchanged_area_count_weight = 8
 
     def __init__(self, seed: int, directory: Path, program_directory: Path, first_program_directory: Path) -> None:
         self.generator = random.Random(seed)
@@ -183,7 +185,7 @@ class RevisionSequence:
         renames = self.list_rename_options(grid)
         area_count, delay_ms = self.area_count, self.default_delay_ms
         if edit_count > 0:
-            area_count = self.generator.choice([area_count] * 8 + [1, 2])
+            area_count = self.generator.choice([area_count] * self.unchanged_area_count_weight + [1, 2])
             delay_ms = self.generator.choice([delay_ms] * 6 + [0, 40, 100])
         options = [*renames, "--areas", str(area_count), "--trip-delay-ms", str(delay_ms), *self.revision_options]
         contents = self.read_directory()

@@ -9,6 +9,7 @@ import time
 import tomllib
 from collections.abc import Callable
 from pathlib import Path
+from typing import Any
 
 from physical_grid import PhysicalGrid
 from revision_sequence import RevisionSequence
@@ -43,6 +44,9 @@ class RunningSequence(RevisionSequence):
         self.blocked_breakers: set[str] = set()
         # The serial numbers of lines, and of the nodes of bus zones.
         self.blocked_elements: set[int] = set()
+        # Those whose block exited with 1, and may be in force.
+        self.unconfirmed_breakers: set[str] = set()
+        self.unconfirmed_elements: set[int] = set()
         # A breaker, and its name in the running files. It is blocked between `wabp plan` and the deployment.
         self.late_block: tuple[str, str] | None = None
 
@@ -60,24 +64,31 @@ class RunningSequence(RevisionSequence):
         while self.processes:
             self.processes.pop().wait()
 
-    def start_nodes(self) -> None:
+    def install_files(self, source_directory: Path) -> None:
         """Each node keeps its data directory under its id, whatever its name."""
-        self.stop_nodes()
         shutil.rmtree(self.host_directory, ignore_errors=True)
-        for path in sorted(self.plan_directory.glob("nodes/*/config.toml")):
+        for path in sorted(source_directory.glob("nodes/*/config.toml")):
             config = tomllib.loads(text := path.read_text())
-            role = "master" if "master" in config else "substation"
+            node_id = config["master" if "master" in config else "substation"]["id"]
             text = re.sub(r"realtime_priority = \d+", "realtime_priority = 0", text).replace('"automatic"', '"sleep"')
-            path.write_text(text.replace('"127.0.0.1:0"', f'"127.0.0.1:{9100 + config[role]["id"]}"'))
+            path.write_text(text.replace('"127.0.0.1:0"', f'"127.0.0.1:{9100 + node_id}"'))
             host = Path(shutil.copytree(path.parent, self.host_directory / path.parent.name,
                                         ignore=shutil.ignore_patterns("data")))
-            data_directory = self.directory / f"data{config[role]['id']}"
+            data_directory = self.directory / f"data{node_id}"
             data_directory.mkdir(exist_ok=True)
             (host / "data").symlink_to(data_directory)
-            with open(data_directory.with_suffix(".log"), "a") as log:
-                program = self.program_directory / f"wabp-{role}"
-                self.processes.append(subprocess.Popen([program, "--config", host / "config.toml"], stdout=log,
-                                                       stderr=log))
+
+    def spawn_nodes(self) -> None:
+        for path in sorted(self.host_directory.glob("*/config.toml")):
+            role = "master" if "master" in tomllib.loads(path.read_text()) else "substation"
+            with open(path.with_name("data").resolve().with_suffix(".log"), "a") as log:
+                self.processes.append(subprocess.Popen([self.program_directory / f"wabp-{role}", "--config", path],
+                                                       stdout=log, stderr=log))
+
+    def start_nodes(self, source_directory: Path | None = None) -> None:
+        self.stop_nodes()
+        self.install_files(source_directory or self.plan_directory)
+        self.spawn_nodes()
         self.wait_until(self.are_areas_ready, "the areas are not ready")
 
     def wait_until(self, is_done: Callable[[], object], message: str) -> None:
@@ -101,9 +112,12 @@ class RunningSequence(RevisionSequence):
     def list_inhibited_zones(self) -> set[str]:
         return {zone["zone"] for area in self.read_areas() for zone in area["unprotected_zones"] if zone["inhibition"]}
 
+    def make_arguments(self, command: str, directory: Path, *options: str) -> list[Any]:
+        return [*command.split(), directory, "--key", self.plan_directory / "operator.key", *options]
+
     def give_order(self, command: str, directory: Path, *options: str) -> None:
         """Repeats the command until it is confirmed."""
-        arguments = [*command.split(), directory, "--key", self.plan_directory / "operator.key", *options]
+        arguments = self.make_arguments(command, directory, *options)
         self.wait_until(lambda: self.run_program(arguments).returncode == 0, f"wabp {command} {options} failed")
         self.counts[f"confirmed: {command}"] += 1
 
@@ -116,6 +130,7 @@ class RunningSequence(RevisionSequence):
         self.give_order(command, self.host_directory, "--breaker", name or self.get_breaker_name(device), "--reason",
                         "test")
         (self.blocked_breakers.add if command == "block" else self.blocked_breakers.discard)(device)
+        self.unconfirmed_breakers.discard(device)
 
     def order_zone(self, command: str, name: str) -> None:
         self.give_order(command, self.host_directory, "--zone", name, "--reason", "test")
@@ -137,34 +152,41 @@ class RunningSequence(RevisionSequence):
         else:
             self.order_zone("block", name := self.generator.choice(sorted(zones)))
             self.blocked_elements |= zones[name]
-        for device in sorted(self.blocked_breakers):
+        for device in sorted(self.blocked_breakers | self.unconfirmed_breakers):
             if not has_breaker(grid, device):
                 self.order_breaker("unblock", device)
         for name, elements in zones.items():
-            if elements & self.blocked_elements and not elements & grid.list_elements().keys():
+            may_be_blocked = elements & (self.blocked_elements | self.unconfirmed_elements)
+            if may_be_blocked and not elements & grid.list_elements().keys():
                 self.order_zone("unblock", name)
                 for node in self.grid.nodes:
                     elements |= {node} if self.grid.find_covering_line(node) in elements else set()
                 self.blocked_elements -= elements
 
+    def run_rollout(self) -> None:
+        self.give_order("rollout begin", self.plan_directory)
+        self.start_nodes()
+        self.give_order("rollout commit", self.plan_directory)
+
     def deploy_revision(self) -> None:
         if self.late_block:
             self.order_breaker("block", *self.late_block)
         self.wire_stations()
-        has_rollout = (self.plan_directory / "running").exists()
-        if has_rollout:
-            self.give_order("rollout begin", self.plan_directory)
-        self.start_nodes()
-        if has_rollout:
-            self.give_order("rollout commit", self.plan_directory)
+        if (self.plan_directory / "running").exists():
+            self.run_rollout()
+        else:
+            self.start_nodes()
         expected = self.list_blocked_zones()
         self.wait_until(lambda: expected <= self.list_inhibited_zones(), f"one of {sorted(expected)} is not inhibited")
 
+    def list_zones_with_blocked_plant(self) -> set[str]:
+        lines = {self.grid.find_covering_line(node) for node in self.blocked_elements & self.grid.nodes.keys()}
+        return {name for name, elements in self.list_zone_elements().items()
+                if any(element in self.blocked_elements or element in lines for element in elements)}
+
     def list_blocked_zones(self) -> set[str]:
         """Returns the zones with a blocked line, node or breaker."""
-        lines = {self.grid.find_covering_line(node) for node in self.blocked_elements & self.grid.nodes.keys()}
-        names = {name for name, elements in self.list_zone_elements().items()
-                 if any(element in self.blocked_elements or element in lines for element in elements)}
+        names = self.list_zones_with_blocked_plant()
         for file in self.files.values():
             ids = {terminal["id"] for device, terminal in file.terminals.items() if device in self.blocked_breakers}
             names |= {zone["name"] for zone in file.substation["zones"]
