@@ -37,6 +37,9 @@ Such plant in a transformer's zone is now limited to 0.25 pu over its impedance,
   The first guess, `bound_measured_saturation`, is only half of the cause. The load's current changes by 4.4 pu, which counts as a through current, and the differential peaks at 6.6 pu after a short first loop.
   Both ends feed that peak, which overrules the bound, but `may_be_deeply_saturated` then demands five times the through current. A CT that an external fault has saturated gives the same samples, because it too loses its load.
   Exempting a CT within its rating does not help, since the load's change exceeds the rated peak. The doubt ends after 25 ms, which is past the command's deadline.
+  A later trace of the line's three misses showed both ends marked as feeding a fault behind them, with linear cores. Both feed a differential of 4.8 to 7.7 pu at the best tick, beside a through peak of 4.1 to 4.4 pu.
+  Trusting linear cores there was not built, because equal cores in series saturate alike. Neither was a later decision on persistent evidence, for which the doubt must show at the deciding tick.
+  The case is rare: `bench/protection/small_station_faults.py --seed 5000 --runs 200` at e5a5b4db missed 0 of 1,037 line, 0 of 1,275 bus and 1 of 1,084 transformer faults, so 99.97% were on time. Its grids have a source at both ends.
 - From waveforms, a fault of a 2 or 4 MVA transformer whose terminals carry under about 0.5 pu can stay under the bound for inrush, which its DC offset raises. `BoltedFault.OfATransformerOfTwoMvaTripsFromWaveforms` is expected to fail.
 
 **Tests.** `BoltedFault.{OfALoadedStepUpTransformerTrips, OfAnOverloadedTransformerTrips, OfALoadedBusTrips, OfATransformerOfAFewMvaTrips}`.

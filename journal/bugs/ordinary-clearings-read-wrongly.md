@@ -8,14 +8,20 @@
 
 **Fix.** A bus's onset is its window's start. A clearance is no candidate, and needs the current to have ended. A fault that may have been masked keeps its onset.
 
-**Open.** In seed 850505, a stuck end fed under the pickup for 230 ms, and one master reports the clearance of the current that then returned. It seems to have missed the fault's first part. Requiring that it had ever seen the zone free of faults did not help. The expected failure is `KnownViolations.ReturnOfAFaultWhoseBeginningAMasterMissedIsNoClearance`.
-
 **Cost.** `cleared_by_main` is logged when its window closes: at a delay of 256 ms, about 150 ms later than before.
 
 **Tests.** `MainClearance.*`, `BusEpisodeTest.OpenPositionsClearNoFaultWhoseCurrentFlows`, `BackupDutyRegression.EndOfAMaskedOrDecayingFaultIsNoClearanceWithinTheDelay`.
 
-`wabp campaign --class backup_duty --substations 5 8 --runs 1 --seed 870054` also reads `cleared_by_main` for a fault that outlasted its delay, as with release 0.7.0. Whether the cause is the same was not traced.
-So did one fault of `noisy_hosts.py` with host kills and a delay of 100 ms, at commit a657e900.
+## A master that missed the fault's beginning
+
+In `backup_duty` seeds 850505 and 870054, another fault held a line's fault at 0.16 pu, under the pickup. One master, which had been cut off or restarted, saw only the current's return, and reported its end as a clearance.
+After a gap in a branch's records, a master now looks for over half the pickup in the checkpoints. If it finds that, a current that begins before the zone has been free of undervoltage and residual current has no known onset, and so is no clearance.
+The test is `BackupDutyCampaign.ReturnOfAFaultWhoseBeginningAMasterMissedIsNoClearance`.
+
+**Wrong guesses.** Requiring that the master had ever seen the zone free of faults missed the one that was cut off. Judging the first tick after the gap, without the checkpoints, refused ordinary clearances:
+a quiet zone's records have gaps too, and end with the new fault's own rise.
+
+**Not traced.** One fault of `noisy_hosts.py`, with host kills and a delay of 100 ms, also read `cleared_by_main` after its delay, at commit a657e900. A fault that is masked completely throughout the checkpoints would still do so.
 
 ## Two more causes, from 10,000 faults of `backup_duty`
 

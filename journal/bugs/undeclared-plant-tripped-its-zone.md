@@ -44,7 +44,7 @@ Random series circuits with 0.5 to 10% of voltage change, pole intervals up to 2
 |---|---|
 | A reactor that lowers the voltage by over 12% | At 25% it trips after 5 to 10 ms, and one phase's current opposes its voltage from 2 to 5 ms. So does a phase of a two-phase fault, and the three phases together absorb power for 10 ms. A higher limit would delay faults with such a voltage to 14 ms; it was not tried |
 | A line's reactor whose current would drop 0.25 to 1 pu across it, or more with the far end closed | Only the far end's voltage tells it from a fault, and the bound is each terminal's own |
-| A capacitor that raises the voltage by over 6% | It rings below 200 Hz. The remaining trip comes after 43 ms, and was not traced |
+| A capacitor that raises the voltage by over 6% | It rings below 200 Hz. The remaining trip comes after 43 ms, and was not traced. Restoring the bound whenever every phase is 3% above its earlier voltage, as a reviewer (a model) proposed, did not remove it, and changed none of the 46 tests of switched plant |
 
 **Cost.** A fault that changes the voltage by under 12% takes about 9 ms in one phase, and 14 to 29 ms in more. That is new for buses, and for lines from 2.3 pu at an end. A balanced bus fault under 2.3 pu is refused.
 The bus fault of `SecondHarmonicLoadTest.WeakBusFaultTrips` takes 12 ms, so its limit of 10 ms is now an expected failure. The transient figures are [with the pulse fix](long-or-large-pulse-tripped-its-zone.md).

@@ -73,6 +73,25 @@ bool is_deenergized(const TerminalRecord& record) {
   });
 }
 
+/// Returns whether the zone may have a fault whose current is under the pickup, although its rule finds none.
+bool may_mask_fault(const ZoneSettings& settings, const RecordSummary& summary) {
+  return summary.has_undervoltage() || exceeds_pickup(settings, summary.get_records(), kResidualCurrentPercent);
+}
+
+/// Returns whether a branch's checkpoints show such a current. The newest may hold the beginning of a new fault.
+bool had_residual_current(const ZoneSettings& settings, ZoneRecords records) {
+  for (std::size_t index = 1; index < get_checkpoint_count(settings); ++index) {
+    const auto is_usable = [index](const TerminalRecord* record) {
+      return index < record->checkpoints.size() && record->checkpoints[index].is_usable();
+    };
+    if (std::ranges::all_of(records, is_usable) &&
+        make_checkpoint_differential(settings, records, index).exceeds_characteristic(kResidualCurrentPercent)) {
+      return true;
+    }
+  }
+  return false;
+}
+
 /// Returns the current of the least loaded phase, at the terminal where it is largest.
 std::int64_t compute_load(ZoneRecords records) {
   PhaseBounds currents{};
@@ -226,6 +245,9 @@ std::optional<EpisodeReport> EpisodeTracker::add_records(const ZoneConfig& zone,
     }
   }
   const bool is_active = std::ranges::any_of(samples_, &TripDelayTimer::PhaseSample::is_active);
+  if (!is_active && is_branch_zone(zone)) {
+    update_unseen_fault(zone.settings, previous_tick, summary);
+  }
   if (is_active && !was_active) {
     on_current_start(zone, previous_tick, find_largest_sample(previous_samples), summary, result);
   }
@@ -270,9 +292,20 @@ void EpisodeTracker::on_current_start(const ZoneConfig& zone, Tick previous_tick
   if (may_have_returned && episode_->may_be_masked && tick <= episode_->last_tick + kMaxMaskingTime) {
     onset = std::min(onset, episode_->onset);
   }
-  episode_ = {tick, onset};
+  episode_ = {tick, tick <= unseen_fault_until_ ? Tick{} : onset};
   episode_->load = compute_load(summary.get_records());
   timer_ = {};
+}
+
+void EpisodeTracker::update_unseen_fault(const ZoneSettings& settings, Tick previous_tick,
+                                         const RecordSummary& summary) {
+  if (last_tick_ > previous_tick + kMaxFaultPause && had_residual_current(settings, summary.get_records())) {
+    unseen_fault_until_ = to_tick(last_tick_ + kMaxMaskingTime);
+  }
+  if (last_tick_ <= unseen_fault_until_ &&
+      !(summary.has_flag(TerminalFlag::breaker_closed) && may_mask_fault(settings, summary))) {
+    unseen_fault_until_ = {};
+  }
 }
 
 bool EpisodeTracker::has_fallen(Tick tick) const { return tick <= timer_.get_last_fall_tick() + kPhasorDecayTime; }
@@ -334,8 +367,7 @@ std::optional<EpisodeReport> EpisodeTracker::update_pause(const ZoneConfig& zone
                    : is_isolated && tick <= episode.last_tick + kMaxFaultPause;
   last_interrupted_tick_ = is_interrupted ? tick : last_interrupted_tick_;
   episode.may_be_masked =
-      has_operated && (has_just_ended || episode.may_be_masked) &&
-      (summary.has_undervoltage() || exceeds_pickup(zone.settings, summary.get_records(), kResidualCurrentPercent));
+      has_operated && (has_just_ended || episode.may_be_masked) && may_mask_fault(zone.settings, summary);
   const bool is_cleared = is_interrupted && !episode.is_interrupted &&
                           episode.has_ended_within_delay(zone.settings, std::max<Timestamp>(tick, episode.decay_end));
   episode.is_interrupted |= is_interrupted;

@@ -101,6 +101,8 @@ class EpisodeTracker {
   /// Starts an episode, unless the current returns after a short pause.
   void on_current_start(const ZoneConfig& zone, Tick previous_tick, std::int64_t previous_current,
                         const RecordSummary& summary, const RuleResult& result);
+  /// Takes a tick without an active phase.
+  void update_unseen_fault(const ZoneSettings& settings, Tick previous_tick, const RecordSummary& summary);
   bool has_fallen(Tick tick) const;
   /// Returns whether the rule has a later window, or the zone has reclosed, before the current has left the phasors.
   bool is_overlapped(Tick tick, const RecordSummary& summary, const RuleResult& result) const;
@@ -119,6 +121,8 @@ class EpisodeTracker {
   std::optional<Episode> episode_;
   TripDelayTimer timer_;
   Tick last_interrupted_tick_;
+  /// Until then, a current may be the return of a fault that began in a gap of the records and has been masked since.
+  Tick unseen_fault_until_;
 };
 
 }  // namespace wabp

@@ -67,14 +67,11 @@ TEST(KnownViolations, RecloseWithinAWindowThatIsRefusedForBadQualityHasItsOwnRow
                                               "was neither decided nor refused")));
 }
 
-TEST(KnownViolations, ReturnOfAFaultWhoseBeginningAMasterMissedIsNoClearance) {
-  const CampaignRun run = execute_campaign_run(
-      {.failure_class = FailureClass::backup_duty, .area_sizes = std::array{5, 8}, .one_core_percent = 100}, 850505);
-  EXPECT_THAT(
-      run.failures,
-      has_known_bug("a master that saw only a fault's return reports its clearance", testing::IsEmpty(),
-                    testing::ElementsAre("P4: the fault on line s0001-s0004 138kV #1 at 2051.000 ms was reported as "
-                                         "cleared by main protection, but outlasted the trip delay")));
+TEST(BackupDutyCampaign, ReturnOfAFaultWhoseBeginningAMasterMissedIsNoClearance) {
+  CampaignOptions options{.failure_class = FailureClass::backup_duty, .area_sizes = std::array{5, 8}};
+  EXPECT_THAT(execute_campaign_run(options, 870054).failures, testing::IsEmpty());
+  options.one_core_percent = 100;
+  EXPECT_THAT(execute_campaign_run(options, 850505).failures, testing::IsEmpty());
 }
 
 TEST(KnownViolations, CutOffStationIsNotTrippedByOverlappingFaultsOfItsTwoBusbars) {
