@@ -72,11 +72,6 @@ CommandExecutor::CommandExecutor(StationServices& station, const AreaConfig& are
   unsent_trips_.reserve(station.config.terminals.size());
 }
 
-bool CommandExecutor::has_executed_since(Timestamp time) const {
-  return std::ranges::any_of(executions_,
-                             [&](const ExecutionHistory& history) { return history.front().result.time >= time; });
-}
-
 std::optional<std::size_t> CommandExecutor::find_zone_index(ZoneId zone) const {
   const auto match = std::ranges::find_if(zones_, [&](const LocalZone& local) { return local.config->id == zone; });
   return match == zones_.end() ? std::nullopt : std::optional<std::size_t>(match - zones_.begin());

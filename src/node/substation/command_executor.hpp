@@ -42,7 +42,6 @@ class CommandExecutor {
   void resume_execution() { started_at_ = {}; }
 
   Epoch get_current_epoch() const { return authority_.get_current_epoch(); }
-  bool has_executed_since(Timestamp time) const;
   const Execution& get_last_execution(std::size_t zone_index) const { return executions_[zone_index].front(); }
   /// Adds this area's verdict counts and alarms.
   void add_status(SubstationStatus& status) const;

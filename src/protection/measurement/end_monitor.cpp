@@ -16,6 +16,8 @@ namespace {
 constexpr double kEndSumErrorRatio = 0.15;
 /// The CTs' errors alone. A larger share would hide the infeed of a line beside its bay's through current.
 constexpr double kInfeedErrorRatio = 0.05;
+/// Of the last sum that exceeded those errors: an opening leaves only the errors, which are normally far smaller.
+constexpr double kMinRemainingLoadRatio = 0.8;
 constexpr double kShuntMargin = 1.2;
 /// A fault that lowers the voltage by more can stop the current of a closed disconnector.
 constexpr double kMinDipPu = 0.1;
@@ -52,6 +54,15 @@ double bound_current_sum(std::span<const std::array<ThreePhase, 2>> currents) {
   }
   // The position is right if a core has failed.
   return std::min(get_aerial_magnitude(sums[0]), get_aerial_magnitude(sums[1])) + kInfeedErrorRatio * largest_pu;
+}
+
+/// Returns the smaller of the two cores' sums of `currents`.
+double compute_least_core_sum(std::span<const std::array<ThreePhase, 2>> currents) {
+  std::array<ThreePhase, 2> sums{};
+  for (const auto& cores : currents) {
+    std::ranges::transform(sums, cores, sums.begin(), add_phasors);
+  }
+  return std::min(get_max_magnitude(sums[0]), get_max_magnitude(sums[1]));
 }
 
 double compute_dip(const ThreePhase& voltage) {
@@ -246,8 +257,12 @@ void EndMonitor::update_history(const End& end, const Measurement& measurement, 
   const bool may_be_faulted = has_dip && history.dip_count < kMaxFaultDuration.count();
   // A fault of the stub unbalances the end too, so only a longer current proves that a disconnector is closed.
   history.disagreement_count = is_balanced == history.is_idle ? 0 : history.disagreement_count + 1;
+  const double sum_pu = compute_least_core_sum(as_span(currents));
+  history.proven_sum_pu = is_balanced ? history.proven_sum_pu : sum_pu;
+  // A through current raises the CTs' tolerance above a load that still flows, even at a normal voltage.
+  const bool may_hide_load = sum_pu > std::max(end.noise_pu, kMinRemainingLoadRatio * history.proven_sum_pu);
   if (history.disagreement_count >=
-      (history.is_idle || may_be_faulted ? kMaxFaultDuration : kFilterSettlingTime).count()) {
+      (history.is_idle || may_be_faulted || may_hide_load ? kMaxFaultDuration : kFilterSettlingTime).count()) {
     history.is_idle = is_balanced;
     history.disagreement_count = 0;
   }

@@ -76,6 +76,8 @@ class EndMonitor {
     bool has_proven_current = false;
     /// The currents have summed to zero for a cycle, and have not failed to for longer than a fault since.
     bool is_idle = false;
+    /// The magnitude of the sum at the last tick at which it was not zero within the CTs' errors.
+    double proven_sum_pu = 0;
     /// Consecutive ticks that contradicted `is_idle`.
     int disagreement_count = 0;
     /// Consecutive ticks with a low voltage behind a closed breaker.

@@ -46,6 +46,14 @@ TEST_F(EndMonitorTest, OpenPositionCountsOnlyAfterACycleWithoutCurrent) {
   EXPECT_FALSE(run_ticks(1, false, 1, -1).is_isolated);
 }
 
+TEST_F(EndMonitorTest, ThroughFaultAtANormalVoltageLeavesALoadedDisconnectorProven) {
+  run_ticks(100, false, 1, -0.5);
+  EXPECT_FALSE(run_ticks(200, false, 6, -5.5).is_unproven);
+  EXPECT_FALSE(run_ticks(10, false, 1, -0.5).is_unproven);
+  // It opens during such a fault.
+  EXPECT_TRUE(run_ticks(21, true, 6, -5.8).is_isolated);
+}
+
 TEST_F(EndMonitorTest, IdleEndIsCoupledOnlyByAChangeOfItsSum) {
   EXPECT_TRUE(run_ticks(100, false, 1, -1).is_unproven);
   records[0].direction = Direction::forward;
