@@ -1,6 +1,7 @@
 #include "node/substation/dead_station_sampler.hpp"
 
 #include "common/core/phasor_math.hpp"
+#include "protection/measurement/masking_monitor.hpp"
 #include "protection/measurement/record_encoding.hpp"
 
 namespace wabp {
@@ -52,6 +53,13 @@ std::uint8_t find_terminal_flags(const TerminalRecord& record) {
   const bool may_energize = !record.has_flag(TerminalFlag::breaker_closed) || record.has_recently_closed();
   return (has_unreliable_outflow ? DeadStationSample::kHasUnreliableOutflowBit : 0) |
          (may_energize ? DeadStationSample::kMayEnergizeBit : 0);
+}
+
+/// A CT that the fault saturates sets TerminalFlag::instrument_failed too, but unbalances its bus.
+bool detect_failed_vt(const TerminalRecord& record, const ThreePhase& voltage, bool had_failed_vt) {
+  const bool is_bus_balanced = !record.has_bus_mismatch && !record.has_flag(TerminalFlag::bus_unbalanced);
+  return record.has_flag(TerminalFlag::instrument_failed) &&
+         (had_failed_vt || (is_bus_balanced && get_min_magnitude(voltage) < kLostVoltagePu));
 }
 
 }  // namespace
@@ -155,9 +163,9 @@ void DeadStationSampler::add_sample(const Measurement& measurement, std::span<co
     if (record.is_usable() && bus.is_valid) {
       reading.voltage = bus.voltage;
       // A blown fuse would give every sample an undervoltage, and leave the rule without a reference.
-      const bool has_sound_vt = !record.has_flag(TerminalFlag::instrument_failed);
-      has_sound_vt_ |= has_sound_vt;
-      if (has_sound_vt && has_undervoltage(terminal, bus.voltage, records)) {
+      terminal.has_failed_vt = detect_failed_vt(record, bus.voltage, terminal.has_failed_vt);
+      has_sound_vt_ |= !terminal.has_failed_vt;
+      if (!terminal.has_failed_vt && has_undervoltage(terminal, bus.voltage, records)) {
         sample.flags |= DeadStationSample::kHasUndervoltageBit;
       }
       highest_voltage = std::ranges::max(highest_voltage, compute_positive_sequence(bus.voltage) * terminal.rotation,

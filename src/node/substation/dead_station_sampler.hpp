@@ -25,7 +25,7 @@ class DeadStationSampler {
   bool is_report_due() const { return (changes_ & due_changes_).any(); }
   bool has_recent_change() const { return changes_.any(); }
   bool has_single_core() const { return has_single_core_; }
-  /// Returns whether the latest sample has the voltage of a terminal without a failed instrument.
+  /// Returns whether the latest sample has the voltage of a terminal whose VT has not failed.
   bool has_sound_vt() const { return has_sound_vt_ && !may_have_reversed_vt_; }
 
  private:
@@ -47,6 +47,7 @@ class DeadStationSampler {
     Phasor rotation;
     /// Those of the two previous samples, oldest first.
     std::array<Reading, 2> readings{};
+    bool has_failed_vt = false;
   };
   /// For each core, the positive and the negative sequence.
   using SequenceCurrents = std::array<Phasor, 4>;

@@ -61,6 +61,13 @@ TEST_F(DeadStation, BusFaultIsClearedBesideABlownFuseAtOneFarEnd) {
   EXPECT_THAT(list_tripped_breakers(), UnorderedElementsAre("DAL-FEN at DAL230B", "EAS-FEN at EAS230"));
 }
 
+TEST(DeadStationCampaign, SaturatedCtAtAFarEndIsNoFailedVt) {
+  const Report report =
+      execute_campaign_run({.failure_class = FailureClass::dead_station, .area_sizes = std::array{7, 9}}, 480002)
+          .report;
+  EXPECT_EQ(report.faults.at(4).later_stages.at(0).outcome, FaultOutcome::on_time);
+}
+
 TEST_F(DeadStation, BusFaultIsClearedAtEveryFarEnd) {
   simulate_events(make_dead_fault("Fenwick", "FEN230"));
   EXPECT_THAT(list_tripped_breakers(), UnorderedElementsAre("DAL-FEN at DAL230B", "EAS-FEN at EAS230"));
