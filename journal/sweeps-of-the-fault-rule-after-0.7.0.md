@@ -32,6 +32,20 @@ The fifth public grid, `case_ACTIVSg200`, was stopped for lack of cores. The sma
 
 [The misses in stations](bugs/refusals-and-misses-that-remain.md) are mostly saturated CTs and faults that follow another.
 
+## After the fixes, on fresh seeds
+
+These are about a fifth of the first sweep. Half ran before the last fixes of end faults, second busbars and reversed VTs, and half after them. The bolted faults all ran before those.
+
+| Class and first seeds | Faults | On time | Failed runs |
+|---|---|---|---|
+| `stations`, 41020000 and 43020000 | 1,013 | 98.8% | 0 of 91 |
+| `station_failures`, 41010000 and 43010000 | 1,310 | **86.2%** | 0 of 113 |
+| `backup_duty`, 42010000 and 44010000 | 4,049 | 91.5% of the 945 that were due | 1 of 90 |
+| Single bolted faults of all five public grids, seed 4405 | 490 | 100% | No violation |
+| Small stations, seeds from 2000 | 679 | 100% | No violation |
+
+No fix aimed at the misses in stations, so the difference from the first sweep is probably chance. The failed run, 44010001, has [a bus fault without a row](bugs/faults-that-still-lack-a-row.md), as it has on e5a5b4db.
+
 ## Transient cases
 
 After the fixes, the 1,350 cases of seed 98001 gave the same as before: 993 tripped, 2 withheld, no healthy trip, and a median of 13.7 ms to the signal.

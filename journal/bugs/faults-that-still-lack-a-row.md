@@ -6,6 +6,7 @@
 
 | Symptom | Cause | Test (expected failure) |
 |---|---|---|
+| A bus fault of 29 ohm has no row while a bolted fault lasts at 5% of its transformer | Not traced. It is probably within the CTs' class errors, and only a branch's reporter [compares changes](weak-fault-under-a-through-fault-had-no-row.md) | `simulation.KnownViolations.ResistiveBusFaultBesideABoltedFaultOfItsTransformerHasARow` |
 | A weak fault of 11 ms on a line with an open end has no row, if its ends cannot reach each other | That end sends 60 ticks a second, and both ticks in the fault were under the reporting threshold | `protection.DecisionEngineTest.WeakFaultOfUnderACycleOnAnOpenEndedLineHasARow`: 4 of 17 phases. Otherwise that end now [streams at once](passive-end-streamed-late.md) |
 | A bus fault in the first second of a standing mismatch shares its refusal | The substation takes both for one fault until the mismatch has lasted 1 s | `replay.WrongScaleTest.FaultInTheFirstSecondOfTheMismatchHasItsOwnRefusal` |
 | Without a position input, a stuck breaker whose current returns after 80 ms gets no stage | Its readings equal those of a reclose. The zone gets a new row and a new timer | `protection.BreakerMonitorTest.CurrentThatReturnsAtAnUnchangedVoltageWithoutAPositionIsSuspected` |

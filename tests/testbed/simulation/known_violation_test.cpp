@@ -103,6 +103,13 @@ TEST(KnownViolations, DeadStationStageTripsAFarEndWhoseCurrentIsUnderItsCtErrors
                         "P4: .* dead station s0001 .* without breaker s0000 230kV CB[12], which is at a far end.*"))));
 }
 
+TEST(KnownViolations, ResistiveBusFaultBesideABoltedFaultOfItsTransformerHasARow) {
+  EXPECT_THAT(list_small_area_failures(FailureClass::backup_duty, 44010001),
+              has_known_bug("a bus fault at the low voltage of a bolted fault beside it has no row", testing::IsEmpty(),
+                            testing::ElementsAre(
+                                "P4: the fault on bus s0000 230kV at 9385.000 ms was neither decided nor refused")));
+}
+
 TEST(StationsCampaign, StuckBusBreakerBesideASecondBusFaultHasARow) {
   EXPECT_THAT(list_small_area_failures(FailureClass::stations, 8400074), testing::IsEmpty());
 }
