@@ -33,6 +33,8 @@ No pulse was lost without `events_lost`, repeated or sent without its cause, and
 | `test-trip` took 4.503 s | 9200009 | The command needed 1.5 s to start, and the run ended | The host |
 | `network_b_failed` without a failure | 9200041 | Slow routes of a master that the run's first status lacked | The exemption reads the first 2 s |
 
+Seven more runs with those fixes, the seeds 9200044 to 9200050, had no flag. None of them had a rollout.
+
 **`refused` that reverts to `unconfirmed`.** The answers of the first 11 runs had five such rows, all in one answer: both masters had been killed, and their files were read. A running master also vouches for
 the time since its last entry of coverage. The row only claims less, as `unconfirmed` is documented, so nothing was changed.
 
