@@ -36,6 +36,7 @@ Start with [the main job and its target](main-job-and-target.md), [handover](han
 - [duplicate-processes](duplicate-processes.md): A process that receives nothing says so in its sequence number, and receivers prefer the other one.
 - [watchdog-of-a-replaced-process](watchdog-of-a-replaced-process.md): A peer grant starts at most 15 ms after its process last received, which closes three ways to two holders that Spin found.
 - [watchdog-on-noisy-machines](watchdog-on-noisy-machines.md): A burst of grants, a rate limit and a long threshold lost paused decisions; the fixes cut the misses from 69 to 27 of 123 in a model. Also the handover to a quieter master.
+- [tie-break](tie-break.md): Half of the substations suffice for the primary; the simple rule had two holders during a rollout.
 
 ## The fault rule
 
@@ -88,6 +89,7 @@ Start with [the main job and its target](main-job-and-target.md), [handover](han
 - [staggered-steps-tripped-healthy-lines](staggered-steps-tripped-healthy-lines.md): Each node discards at its own step what it held before: no run with a healthy trip, against 27 of 200.
 - [boot-clock-measures-an-outage](boot-clock-measures-an-outage.md): The boot id and boot clock reveal an outage that wrong wall clocks hide, unless a time source wrongly claims synchronization.
 - [proven-offsets](proven-offsets.md): Causality proves that a line's ends are under a cycle apart, and their voltages continue that proof over any path.
+- [timeouts-in-monotonic-time](timeouts-in-monotonic-time.md): Timeouts survive a clock step by running on monotonic time, and every campaign run checks the recovery.
 
 ## Refusals and the history
 
@@ -115,6 +117,10 @@ Start with [the main job and its target](main-job-and-target.md), [handover](han
 - [blocks-follow-plant](blocks-follow-plant.md): Orders bind the successors of their targets, and zones have generations.
 - [unmatched-plant](unmatched-plant.md): A removed id without a known successor passes its orders to all that is added in its substations.
 - [rollouts-from-copied-directories](rollouts-from-copied-directories.md): A rollout reverses only what an operator reversed, and only the directory that began it may finish it.
+- [reload-warm-up](reload-warm-up.md): A replacement warms up on its own readings before it takes over.
+- [log-summary](log-summary.md): A derived table leads to the coverage, catalogs and orders that a query or a start needs: 1.1 times an empty log's time at 11 million entries.
+- [renewed-plant-in-rollouts](renewed-plant-in-rollouts.md): One rule translates orders and reversals between the running and the planned files.
+- [disturbed-revision-sequences](disturbed-revision-sequences.md): Revisions on real processes, with faults on blocked plant and with disturbed steps.
 
 ## Network and load
 
@@ -131,6 +137,8 @@ Start with [the main job and its target](main-job-and-target.md), [handover](han
 - [two-networks](two-networks.md): Every datagram takes both networks. Duplicating only the urgent ones failed during a cut.
 - [cost-of-a-tick](cost-of-a-tick.md): A quarter fewer instructions saved a tenth of a substation's time. The aim of 1.7 cores for an idle area was missed.
 - [substation-memory](substation-memory.md): A static C++ runtime and smaller buffers reached 7.2 MB. Later features raised the largest substation over 10 MB, against a budget of 8.
+- [fixed-capacities](fixed-capacities.md): Every fixed capacity, pages for long lists, and one counter and alarm for overflows.
+- [large-station-links](large-station-links.md): A model of the access link's queue sets each record's class.
 
 ## Planning and input
 
@@ -155,6 +163,7 @@ Start with [the main job and its target](main-job-and-target.md), [handover](han
 - [event-report](event-report.md): Substations record phasors, and send them to both masters as log entries after the disturbance.
 - [iec104-outstation](iec104-outstation.md): An outstation of single points on one rate-limited thread added 0.02 ms to the mean latency under flooding clients.
 - [service-units](service-units.md): Running the systemd units found four defects, among them 50 ms pauses of a polling real-time master.
+- [status-of-one-master](status-of-one-master.md): The masters exchange each zone's verdict, and one of them reports a missing holder only if most substations do.
 
 ## Simulation and checking
 

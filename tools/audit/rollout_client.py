@@ -97,10 +97,12 @@ class RolloutClient:
         self.original_files = read_node_files(operator.run_directory)
         self.write_revision()
         self.revised_files = read_node_files(self.directory)
-        original_ids = {zone["id"] for config in list_area_configs(self.original_files) for zone in config["zones"]}
+        original_areas = {zone["id"]: zone["area"]
+                          for config in list_area_configs(self.original_files) for zone in config["zones"]}
         # A zone that stays in its area is moved too if its inner breakers change theirs.
         self.moved_zones = [zone for config in list_area_configs(self.revised_files) for zone in config["zones"]
-                            if "ownership_id" in zone and zone["id"] in original_ids]
+                            if zone["id"] in original_areas
+                            and ("ownership_id" in zone or original_areas[zone["id"]] != zone["area"])]
 
     def write_revision(self) -> None:
         run_directory = self.operator.run_directory
