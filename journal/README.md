@@ -52,6 +52,7 @@ Start with [the main job and its target](main-job-and-target.md), [handover](han
 - [far-end-confirmation](far-end-confirmation.md): No test at one end can exclude a pulse, so the ends of a line exchange their records directly.
 - [ct-accuracy-classes](ct-accuracy-classes.md): The planner refuses a CT of a measuring class, and lists those of unknown class.
 - [fault-episodes](fault-episodes.md): Each fault of a delayed zone has its own window, timer and row, without a new record field.
+- [sweeps-of-the-fault-rule-after-0.7.0](sweeps-of-the-fault-rule-after-0.7.0.md): 28,000 faults gave one healthy trip, one omitted far end, four faults without a row and two wrong clearances.
 
 ## CTs with one core
 
@@ -164,6 +165,7 @@ Start with [the main job and its target](main-job-and-target.md), [handover](han
 - [iec104-outstation](iec104-outstation.md): An outstation of single points on one rate-limited thread added 0.02 ms to the mean latency under flooding clients.
 - [service-units](service-units.md): Running the systemd units found four defects, among them 50 ms pauses of a polling real-time master.
 - [status-of-one-master](status-of-one-master.md): The masters exchange each zone's verdict, and one of them reports a missing holder only if most substations do.
+- [control-room-sweep](control-room-sweep.md): 43 random runs lost no pulse, and each of their flags is traced.
 
 ## Simulation and checking
 

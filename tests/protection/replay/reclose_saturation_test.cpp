@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "protection/replay/reclose_case.hpp"
+#include "support/expected_failure.hpp"
 
 namespace wabp {
 namespace {
@@ -38,6 +39,9 @@ TEST(RecloseSaturationTest, OffsetTripsNoNeighboringLine) {
   expect_selective_trips({100288, 103279});
   // This fault saturates a CT within 2 ms.
   expect_selective_trips({100616}, 12);
+  EXPECT_THAT(replay_radial_grid(draw_reclose_case(100616).grid).trips.at(0).delay_ms,
+              has_known_bug("a fault that saturates a CT within 2 ms trips after over 10 ms", testing::Lt(10),
+                            testing::Ge(10)));
 }
 
 TEST(RecloseSaturationTest, OffsetTripsNoBus) { expect_selective_trips({101667, 102924, 103224, 207728}); }
