@@ -31,6 +31,6 @@ The standby had started 0.4 s earlier and was killed 0.6 s later, before it logg
 **Measured.** In `standby_crash`, 20 runs from seed 61000000 have no gap; 0.6.0 has two. The three seeds above pass too. The run on real machines cannot be repeated.
 
 **What remains.** If the crashed master had refused a zone of that substation in the last second, or commanded one without its acceptance, only its log can cover that time, and the gap is right.
-The checker still reports it if the other master lost the frames by chance, and not by an injected cut.
+It was [narrowed later](needless-gaps-on-stalling-hosts.md), and the checker now knows it.
 
 **Tests.** `HistoryClock.PickupThatOnlyACrashedStandbyReceivedIsNoGap`, which was expected to fail; the mutant `report_ends_own_coverage`.

@@ -17,6 +17,4 @@
 |---|---|---|
 | A reboot of both masters under a wrong time source shortens the outage's gap | The logs hold no raw clock | `simulation.HistoryClock.RebootUnderAWrongTimeSourceIsAGapWhereverTheClocksResume` |
 
-**Not reproduced,** and so without a test:
-
-- A master's crash within a second of its refusal [left a short gap](needless-gap-beside-a-restarting-standby.md), once on 32 machines. That run was not repeated.
+The short gap after a master's crash within a second of its refusal has since been [traced and fixed](needless-gaps-on-stalling-hosts.md).

@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kUpdateInterval = 25ms;
 /// Lets the frames of a window arrive, and a heartbeat bridge a loss of frames.
 constexpr auto kSettlingTime = 250ms;
+/// Between the entries of a substation whose own coverage pauses, because only this master's log has a report of it.
+constexpr auto kDelegatedEntryInterval = 100ms;
 /// The peer's log sends a confirmation every 100 ms.
 constexpr Duration kPeerLogTimeout = 500ms;
 /// An AuditCopy that the peer sent this long before a confirmation has arrived, or has been repeated three times.
@@ -102,6 +104,27 @@ void CoverageRecorder::on_timer(const ClockReading& clock, Tick reported_until, 
   }
   if (settled_until_ - logged_until_ >= get_coverage_entry_interval(logged_until_ - last_change_tick_)) {
     log_intervals();
+  } else if (log_status.synced_count >= delegated_entry_count_) {
+    log_delegated_intervals(last_disturbance_tick);
+  }
+}
+
+void CoverageRecorder::log_delegated_intervals(Tick last_disturbance_tick) {
+  for (std::size_t index = 0; index < links_.size(); ++index) {
+    Link& link = links_[index];
+    const Tick previous_until = std::max(link.delegated_until, logged_until_);
+    const Tick last_pickup_tick = std::min(last_disturbance_tick, substation_links_.get_no_report_from(index));
+    if (previous_until >= last_pickup_tick + config_.area.timing.window_length ||
+        settled_until_ - previous_until < kDelegatedEntryInterval) {
+      continue;
+    }
+    if (const std::optional<Tick> from = find_open_start(link)) {
+      CoverageEntry entry = make_entry(settled_until_);
+      entry.substations.push_back({substation_links_.get_substation(index), *from});
+      log_.append_entry(entry);
+      link.delegated_until = settled_until_;
+      delegated_entry_count_ = log_.get_status().appended_count;
+    }
   }
 }
 

@@ -40,6 +40,8 @@ class CoverageRecorder {
     StaticVector<Interval, 8> intervals;
     /// This substation's CoveredSubstation::from in the latest entries, if they name it.
     std::optional<Tick> logged_from;
+    /// The end of this substation's latest entry from log_delegated_intervals().
+    Tick delegated_until;
   };
 
   struct PeerConfirmation {
@@ -64,6 +66,8 @@ class CoverageRecorder {
   bool has_unlogged_change() const;
   CoverageEntry make_entry(Tick until) const;
   void log_intervals();
+  /// Logs the open interval of each substation that may leave a pickup at `settled_until_` to this master's log.
+  void log_delegated_intervals(Tick last_disturbance_tick);
   void discard_intervals();
 
   const MasterConfig& config_;
@@ -93,6 +97,8 @@ class CoverageRecorder {
   std::pair<Tick, Tick> logged_order_starts_;
   /// LogStatus::appended_count after the latest entries.
   std::uint64_t logged_entry_count_ = 0;
+  /// The same for log_delegated_intervals().
+  std::uint64_t delegated_entry_count_ = 0;
   Tick settled_until_;
   Tick logged_until_;
   Tick covered_until_;

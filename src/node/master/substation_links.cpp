@@ -92,7 +92,7 @@ bool SubstationLinks::on_records(std::size_t index, Tick tick, std::span<const T
   const Tick earliest_start = to_tick(received_at - kMaxRunStartAge);
   if (tick - link.last_tick > kMaxFrameGap || link.last_tick - tick > kMaxFrameReordering) {
     link.start_frame_run(tick);
-    link.measured_from = std::max(tick, earliest_start);
+    link.first_tick = link.measured_from = std::max(tick, earliest_start);
   } else if (tick > link.last_tick) {
     link.previous_measured_tick = link.get_measured_until();
     link.last_tick = tick;
@@ -193,6 +193,10 @@ void SubstationLinks::on_sole_report(const ZoneConfig& zone, const Window& windo
 void SubstationLinks::on_unshared_report(NodeId substation, Timestamp close_time) {
   Duration& no_report_from = links_[indices_.at(substation)].no_report_from;
   no_report_from = std::max(no_report_from, clock_monitor_.to_monotonic(close_time + kReportedPickupLength));
+}
+
+Tick SubstationLinks::get_no_report_from(std::size_t index) const {
+  return to_tick(clock_monitor_.to_timestamp(links_[index].no_report_from));
 }
 
 void SubstationLinks::expedite_heartbeats() {

@@ -48,6 +48,9 @@ class SubstationLinks {
     return {std::max(link.measured_from, limit.from), std::min(link.get_measured_until(), limit.until)};
   }
 
+  /// Returns MasterHeartbeat::no_report_from, as far as this master's logged reports set it.
+  Tick get_no_report_from(std::size_t index) const;
+
   /// Returns whether most of the area's own substations with a recent heartbeat report Alarm::no_holder.
   bool is_holder_unheard() const;
   /// Returns whether a substation with a recent heartbeat has another command deadline or window length.

@@ -16,6 +16,10 @@ constexpr Duration kSampleInterval = 50ms;
 constexpr Duration kOutageTolerance = 100ms;
 /// From the end of one window of a lasting pickup until the substation has logged its refusal of the next.
 constexpr Duration kMaxSuspectDelay = 400ms;
+/// For this long after a master's refusal, a substation leaves the coverage of its pickups to that master.
+constexpr Duration kReportedPickupTime = 1s;
+/// That master logs such a time within this delay.
+constexpr Duration kDelegatedLoggingDelay = 500ms;
 
 /// Returns when a zone of `substation` picked up that a master lacked because of a grid change.
 TimeSet find_unshared_pickups(const RunAnalysis& analysis, const AreaConfig& area, NodeId substation) {
@@ -44,6 +48,51 @@ TimeSet find_unshared_pickups(const RunAnalysis& analysis, const AreaConfig& are
   return TimeSet(spans);
 }
 
+/// Returns the times of `gap` that only a master could cover which crashed before it had logged them. That holds if it
+/// had a recent report on `substation`, which ends the substation's own coverage, and the other master has logged that
+/// it lacked the substation's frames when the gap began.
+TimeSet find_times_of_crashed_master(const RunAnalysis& analysis, const AreaConfig& area, NodeId substation,
+                                     TimeSpan gap) {
+  std::set<NodeId> masters_without_frames;
+  std::map<NodeId, std::vector<TimeSpan>> delegated_spans;
+  const auto add_refusal = [&](const LogEntry& log_entry, ByteSpan /*bytes*/) {
+    const auto* entry = std::get_if<RefusalEntry>(&log_entry);
+    if (entry == nullptr || !is_master(area, entry->reporter)) {
+      return;
+    }
+    const Refusal& refusal = entry->refusal;
+    const ZoneConfig& zone = analysis.get_zone(refusal.window.zone);
+    if (refusal.reason == RefusalReason::missing_frames &&
+        std::ranges::count(as_span(refusal.substations), substation) > 0 &&
+        std::chrono::abs(refusal.window.start - gap.from) <= area.timing.window_length) {
+      masters_without_frames.insert(entry->reporter);
+    }
+    if (std::ranges::count(zone.terminals, substation, &ZoneTerminal::substation) > 0) {
+      const Duration length = zone.settings.trip_delay + area.timing.window_length;
+      delegated_spans[entry->reporter].push_back(
+          {refusal.window.start - length, refusal.window.start + 2 * length + kReportedPickupTime});
+    }
+  };
+  for (const NodeLog* log : collect_all_logs(analysis.record)) {
+    if (is_master(area, log->node)) {
+      log->for_each_entry(add_refusal);
+    }
+  }
+  std::vector<TimeSpan> spans;
+  for (const NodeId master : masters_without_frames) {
+    const NodeId peer = get_peer_master(area, master);
+    const auto killed_at = analysis.get_timeline(peer).find_kill({gap.from, gap.until + kDelegatedLoggingDelay});
+    for (const TimeSpan& span : killed_at ? delegated_spans[peer] : std::vector<TimeSpan>{}) {
+      if (const TimeSpan unlogged{std::max(span.from, *killed_at - kDelegatedLoggingDelay),
+                                  std::min(span.until, *killed_at)};
+          unlogged.from < unlogged.until) {
+        spans.push_back(unlogged);
+      }
+    }
+  }
+  return TimeSet(spans);
+}
+
 /// Finds the injected cause of each gap in the history of one area.
 class GapCheck {
  public:
@@ -63,6 +112,7 @@ class GapCheck {
   /// Returns an instant of `gap` that some node could have covered.
   std::optional<Timestamp> find_coverable_time(NodeId substation, TimeSpan gap) const {
     const TimeSet unshared_pickups = find_unshared_pickups(analysis_, area_, substation);
+    std::optional<TimeSet> crashed_master_times;
     for (Timestamp time = std::max(gap.from, analysis_.description.started_at); time < gap.until;
          time += kSampleInterval) {
       const TimeSpan logging_span{time, time + get_logging_delay(time)};
@@ -73,7 +123,12 @@ class GapCheck {
       };
       if (has_measured(substation, time) &&
           (std::ranges::any_of(area_.masters, can_master_cover) || must_cover_itself(substation, logging_span))) {
-        return time;
+        if (!crashed_master_times) {
+          crashed_master_times = find_times_of_crashed_master(analysis_, area_, substation, gap);
+        }
+        if (!crashed_master_times->intersects({time, time})) {
+          return time;
+        }
       }
     }
     return std::nullopt;

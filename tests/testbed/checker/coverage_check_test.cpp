@@ -165,6 +165,29 @@ TEST_F(CoverageCheck, OnlyAFaultAtItsOwnSubstationsShortensAMastersLoggingDelay)
   expect_violation(Promise::p4, "area 0 has a gap for east");
 }
 
+TEST_F(CoverageCheck, GapOfAMasterWithoutFramesNeedsItsPeersReportAndCrash) {
+  record.grid.faults.clear();
+  const Tick from = kStart + 3s;
+  const auto has_gap_violation = [&](bool lacks_frames, Duration report_age, Duration crash_delay) {
+    const auto saved = std::tuple(record.events, logs);
+    add_gap(kPrimary, {kWest}, from, from + 100ms);
+    add_refusal(kPrimary, {{kWindow.zone, 1, from}, RefusalReason::missing_frames, {lacks_frames ? kWest : kMiddle}},
+                from + 90ms);
+    add_refusal(kStandby, {{kWindow.zone, 1, to_tick(from - report_age)}, RefusalReason::bad_quality},
+                from - report_age + 500ms);
+    add_outage({kStandby}, from + crash_delay, from + 2s);
+    const bool has_violation = std::ranges::any_of(check_record().violations, [](const Violation& violation) {
+      return violation.detail.find("although a node could cover") != std::string::npos;
+    });
+    std::tie(record.events, logs) = saved;
+    return has_violation;
+  };
+  EXPECT_FALSE(has_gap_violation(true, 500ms, 300ms));
+  EXPECT_TRUE(has_gap_violation(false, 500ms, 300ms));
+  EXPECT_TRUE(has_gap_violation(true, 1500ms, 300ms));
+  EXPECT_TRUE(has_gap_violation(true, 500ms, 600ms));
+}
+
 TEST_F(CoverageCheck, StallOfTheGridSimulatorExplainsOnlyItsOwnGap) {
   record.grid.faults.clear();
   add_event(InjectedAction::feed_stall, kWest, kStart + 2s).until = kStart + 2800ms;

@@ -336,6 +336,30 @@ TEST_F(HistoryClock, PickupThatOnlyACrashedStandbyReceivedIsNoGap) {
   EXPECT_EQ(measure_gaps(0s, 4s), 0);
 }
 
+// The standby refuses a zone of s0000, which therefore leaves its next pickup to the standby. The holder loses it.
+TEST_F(HistoryClock, PickupThatASubstationLeftToACrashingStandbyIsNoGap) {
+  simulate_events(
+      5000,
+      "{at_ms = 1000, action = 'fault', type = 'abc', name = 'f', reclose_after_ms = 200},"
+      "{at_ms = 1800, action = 'fault', type = 'abc', relative_to = 'f', relation = 'adjacent'},"
+      "{at_ms = 980, action = 'cut', target = 'terminal:f', peer = 'area0-standby', one_way = true, duration_ms = 150},"
+      "{at_ms = 1780, action = 'cut', target = 's0000', peer = 'holder', one_way = true, duration_ms = 150}," +
+          format_outage("area0-standby", 2350, 3000),
+      8);
+  EXPECT_EQ(measure_gaps(0s, 4s), 0);
+}
+
+// A master covers late frames only from their arrival, so it must not confirm the pickups before that.
+TEST_F(HistoryClock, PickupWhoseFramesArriveLateAfterALossIsNoGap) {
+  simulate_events(
+      5000,
+      "{at_ms = 1000, action = 'fault', type = 'abc'},"
+      "{at_ms = 860, action = 'cut', target = 's0000', one_way = true, duration_ms = 100},"
+      "{at_ms = 900, action = 'impair', target = 's0000', one_way = true, extra_delay_ms = 90, duration_ms = 600},",
+      8);
+  EXPECT_EQ(measure_gaps(0s, 4s), 0);
+}
+
 TEST_F(HistoryClock, SubstationThatRestartsWithItsClockBehindKeepsItsGap) {
   for (const int offset_ms : {0, -300, -600, -900}) {
     SCOPED_TRACE(offset_ms);
