@@ -105,7 +105,7 @@ On real processes, on a loaded machine, the first three scenarios above also gav
 
 - Without `--until`, a query of stopped masters ends at their last entry, so it cannot tell a finished run from two dead masters. It states `checked_until`.
 - A log that is found corrupt while its node runs may still receive a coverage entry that was already queued.
-- A query reads the last entry of every series, whatever its range. That grows with the number of outages, not with time; it was not measured on a log of years.
+- A query reads the last entry of every series, whatever its range. That grows with the number of outages, not with time; [a summary](log-summary.md) has since removed that.
 
 ## Details at 4ae4ff9c
 

@@ -42,6 +42,11 @@ No run had a violation.
 
 The last row remains high, because a master that is down covers nothing.
 
+## Logs of earlier releases
+
+`bench/log/compare_release_rows.py RELEASE 4101 4102 4103`, for each of 0.4.0 to 0.7.0, with the [summary](log-summary.md)'s commit: storms with cuts and kills in 16 substations.
+The releases list 3,623 rows. 910 of their ids are now part of another row or superseded, and `wabp explain` finds each of them. All 576 faults keep a row.
+
 ## Cost
 
 A query reads one more second on each side of its range. On the logs of a storm that 0.7.0 ran on real processes, on a busy host, `wabp decisions` took 0.26 to 0.28 s before and 0.24 to 0.33 s after,

@@ -136,17 +136,21 @@ class Area:
         return results
 
     def write_old_logs(self, key_file: Path, size_options: list[str]) -> dict[str, int]:
-        """Returns the starts of a quiet and of a busy minute in their middle."""
-        for node in self.nodes:
-            shutil.rmtree(self.get_path(node, "data"))
+        """Writes them beside the data directories. Returns the starts of a quiet and of a busy minute."""
         command: list[str | Path] = [BUILD_DIRECTORY / "bench" / "write_old_log", "--key", key_file, *size_options,
                                      "--config", self.get_path(MASTERS[0], "config.toml"), "--output"]
-        subprocess.check_output([*command, self.get_path(self.substation, "data"),
+        subprocess.check_output([*command, self.get_path(self.substation, "old"),
                                  "--substation-config", self.get_path(self.substation, "config.toml")])
-        minutes = json.loads(subprocess.check_output([*command, self.get_path(MASTERS[0], "data")]))
-        shutil.copytree(self.get_path(MASTERS[0], "data"), self.get_path(MASTERS[1], "data"))
+        minutes = json.loads(subprocess.check_output([*command, self.get_path(MASTERS[0], "old")]))
+        shutil.copytree(self.get_path(MASTERS[0], "old"), self.get_path(MASTERS[1], "old"))
         os.sync()
         return {"quiet": minutes["quiet_ms"], "busy": minutes["busy_ms"]}
+
+    def install_old_logs(self) -> None:
+        for node in self.nodes:
+            shutil.rmtree(self.get_path(node, "data"))
+            if self.get_path(node, "old").exists():
+                self.get_path(node, "old").rename(self.get_path(node, "data"))
 
 
 def main() -> None:
@@ -165,8 +169,11 @@ def main() -> None:
             wait_until(lambda: not find_processes(run / "nodes"), interval_seconds=0.5)
             area = Area(run, options.programs, options.repeats)
             try:
+                # The run has another key for the plan's operator, which is the slower case.
+                former_minutes = area.write_old_logs(plan / "operator.key", size_options)
                 empty = area.measure_costs({})
-                old = area.measure_costs(area.write_old_logs(plan / "operator.key", size_options))
+                area.install_old_logs()
+                old = area.measure_costs(former_minutes)
             finally:
                 area.stop_nodes(area.nodes)
         print(json.dumps({"log_mb": area.get_path(MASTERS[0], "data/log.sqlite").stat().st_size >> 20}))

@@ -25,3 +25,9 @@ The causes of the real gaps are inferred from the logs, which have no heartbeats
 
 **What remains.** A master needs 250 ms for the frames to settle. If it crashes within about 0.4 s of such a pickup, no log can vouch for that time, and the gap is right.
 The checker now accepts a gap only if the logs and events show all three: that master's recent refusal, its crash within 0.5 s, and the other's `missing_frames` for that substation. `checker.CoverageCheck.GapOfAMasterWithoutFramesNeedsItsPeersReportAndCrash` removes each in turn.
+
+## Two related leads
+
+- **Rollouts left gaps of up to 8.5 s.** A rerun of that seed showed it: the checker reports 8.8 s for a substation that was not a tie substation of that area meanwhile. It judges by the run's first files, and the client had replaced them.
+  `wabp decisions` shows no such gap. Its longest lasted 1.06 s, while the nodes restarted with new files.
+- **A quiet interval may cover a gradual fault at a substation that is cut off.** Not shown: a fault that grows to 1 pu in 4 s and then ends at once has a refusal or a gap (`area.GradualFaultCoverageTest`). One that also fades slowly within the cut was not tried, and no node could see it.

@@ -83,6 +83,45 @@ class CoverageTest : public testing::Test, protected AreaHarness {
   Timestamp crashed_at;
 };
 
+class GradualFaultCoverageTest : public CoverageTest {
+ protected:
+  /// A fault of a line grows to 1 pu in 4 s, which picks no terminal up, and then ends. Returns whether the primary's
+  /// log has a refusal or a gap for it.
+  bool is_fault_accounted_for(bool is_substation_cut_off) {
+    run_for(3s);
+    const SubstationConfig& config = get_host(substation).substation_config;
+    const ZoneConfig& line = *std::ranges::find(config.zones, ZoneKind::line, &ZoneConfig::kind);
+    const TerminalId terminal = std::ranges::find(line.terminals, substation, &ZoneTerminal::substation)->terminal;
+    const auto index = std::ranges::find(config.terminals, terminal, &TerminalConfig::id) - config.terminals.begin();
+    const Timestamp start = now;
+    impair_copy = [&](const Copy& copy) {
+      const bool is_cut = is_substation_cut_off && (copy.source == substation || copy.destination == substation);
+      return is_cut ? std::nullopt : std::optional(Duration{});
+    };
+    get_host(substation).alter_measurement = [&](Measurement& measurement) {
+      const auto current = measurement.buses[0].voltage[0] * (to_milliseconds(now - start) / 4000);
+      TerminalMeasurement& reading = measurement.terminals[index];
+      for (CoreMeasurement* core : {static_cast<CoreMeasurement*>(&reading), &*reading.second_core}) {
+        core->current[0] += current;
+        core->tick_current[0] += current;
+      }
+    };
+    run_for(4s);
+    get_host(substation).alter_measurement = nullptr;
+    run_for(500ms);
+    impair_copy = nullptr;
+    run_for(3s);
+    return !find_gaps(primary, {substation}).empty() ||
+           std::ranges::any_of(read_entries<RefusalEntry>(primary), [&](const RefusalEntry& entry) {
+             return entry.refusal.window.zone == line.id && entry.refusal.window.start >= start;
+           });
+  }
+};
+
+TEST_F(GradualFaultCoverageTest, ReachableSubstationsFaultIsRefused) { EXPECT_TRUE(is_fault_accounted_for(false)); }
+
+TEST_F(GradualFaultCoverageTest, CutOffSubstationsFaultIsRefusedOrInAGap) { EXPECT_TRUE(is_fault_accounted_for(true)); }
+
 TEST_F(CoverageTest, InvalidReadingsAreAGapUnlessTheReferenceOutlastsThem) {
   const auto invalidate_readings = [&](Duration duration) {
     get_host(substation).alter_measurement = [](Measurement& measurement) { measurement.buses[0].is_valid = false; };
