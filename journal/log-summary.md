@@ -15,7 +15,7 @@ All but the chosen ones were rejected on paper.
 | Where | New index keys: a rewrite of every record, and the scrubber and replication know the keys. A cache in the master: `wabp` reads local files, and a start has none. Checkpoint entries: they would replicate, and could vouch for entries that a copy lacks | A derived table, committed with the records. It can be built again at any time |
 | Coverage of a time | By the entries' ends: a heartbeat can add an old interval much later. By their intervals: each later entry of a master repeats those of 119 steady substations, so a million intersect any minute. One row for each interval: 120 updates for each entry | One row for each series, with the time in which it adds to its process's earlier entries |
 | Finding those rows | SQLite's R-tree has 32-bit coordinates | 20 levels of length, each sorted by start |
-| Orders | The latest of each setting: a master would lose a block whose reversal it cannot verify | The latest of each setting, operator and action. If that operator's key has changed, a master then searches the series in the background |
+| Orders | The latest of each setting: a master would lose a block whose reversal it cannot verify | The latest of each setting and operator, and the whole series if that operator's key has changed |
 | Catalogs | A digest without the settings: no gain if the grid changes | Each distinct `[[zones]]` section is parsed once, and shared. This needs nothing stored, so it helps with earlier masters too |
 | Migration | At the opening: minutes without orders, and so without protection | 2,000 records in each commit. The summary's state follows the log's, so an earlier release drops it and the next upgrade starts again |
 
@@ -60,7 +60,7 @@ Two results can differ, both towards more gaps. A query that ends before a subst
 | `wabp audit`, which lists all 50,000 orders | 75 ms | 3.6 s, 141 MB |
 | The verification of the whole log, in the background | | 108 s |
 
-With the search in the background, a second run had all the orders and catalogs, but 20,000 decisions and dropouts. Both masters restarted in 361 ms against 256 ms, and a substation in 204 ms against 180 ms.
+Commit bb6496d5 searched a replaced key's series in the background instead. It was undone, because a reviewer (a model) saw that a master could then command before it had found a block. With it, a second run had all the orders and catalogs, but 20,000 decisions and dropouts. Both masters restarted in 361 ms against 256 ms, and a substation in 204 ms against 180 ms.
 The latest minute took 51 ms against 60 ms, but 15 ms against 4.7 ms through HTTP, a miss. The past quiet minute took 5.8 ms there, so the load may explain it.
 
 **Cost.** Each coverage entry updates up to four rows, and an order one. A log of a later release still opens in 0.7.0, which ignores the table.
@@ -70,5 +70,5 @@ The latest minute took 51 ms against 60 ms, but 15 ms against 4.7 ms through HTT
 - Each query reads two rows of about 100 bytes for each start of a master.
 - A query of a past minute reads the later catalogs, for zones that came from another area and were removed since. `--zone` reads all.
 - An answer without a range reads coverage back to the start of the gaps that it lists, or to the start of the history if it has fewer. `--json` and `wabp audit` list everything.
-- After an operator's key has changed, each start of a master verifies that operator's former orders, in the background.
+- After an operator's key has changed, each start of a master verifies that operator's former orders first. With 50,000 of them that misses the target, at 990 ms against 256 ms.
 - The verification of the whole log follows each start. Until it ends, no decision counts as saved and no answer as complete.

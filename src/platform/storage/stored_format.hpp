@@ -24,7 +24,7 @@ bool decode_entry_blob(ByteSpan bytes, LogRecord& record);
 /// The metadata of a LogSummary. It follows the LogState, where releases up to 0.7.0 ignore it and do not write it
 /// back.
 struct SummaryState {
-  static constexpr std::uint8_t kVersion = 2;
+  static constexpr std::uint8_t kVersion = 1;
   /// A summary of another version is built again.
   std::uint8_t version = kVersion;
   LogPosition end;

@@ -1,6 +1,7 @@
 #include "protocol/replication/log_replica.hpp"
 
 #include "protocol/replication/log_contents.hpp"
+#include "protocol/replication/replayed_orders.hpp"
 
 namespace wabp {
 namespace {
@@ -36,9 +37,7 @@ LogReplica::LogReplica(const LogRole& role, LogStore& store, LogChannel& channel
   for (const LogSource& source : role.sources) {
     receivers_.try_emplace(source.node, source, incarnation, state_.merged_positions[source.node]);
   }
-  std::vector<std::uint64_t> order_sequences = list_replayed_sequences(store_);
-  replay_sequences_.assign(order_sequences.begin(), order_sequences.end());
-  order_search_.emplace(role_.operators, std::move(order_sequences));
+  std::ranges::copy(list_replayed_sequences(store_, role_.operators), std::back_inserter(replay_sequences_));
   replay_sequences_.push_back(0);
 }
 
@@ -76,7 +75,6 @@ void LogReplica::exchange_messages(Timestamp now) {
 
 void LogReplica::run_background_work(Timestamp now) {
   is_state_changed_ |= channel_.highest_epochs.merge_epochs(state_);
-  std::ranges::copy(order_search_->run_step(store_), std::back_inserter(replay_sequences_));
   replay_entries();
   scrubber_.run_step(state_.end.entry_count, now);
 }
@@ -109,7 +107,7 @@ Timestamp LogReplica::get_next_deadline(Timestamp now) const {
     return now;
   }
   Timestamp deadline = std::min(scrubber_.get_next_deadline(now), role_.peer_master ? next_confirmation_at_ : kNever);
-  if (!replay_sequences_.empty() || !order_search_->is_finished()) {
+  if (!replay_sequences_.empty()) {
     deadline = std::min(deadline, now + kReplayRetryInterval);
   }
   for (const auto& [source, receiver] : receivers_) {

@@ -9,7 +9,6 @@
 #include "protocol/replication/log_appender.hpp"
 #include "protocol/replication/log_scrubber.hpp"
 #include "protocol/replication/outcome_resolver.hpp"
-#include "protocol/replication/replayed_orders.hpp"
 
 namespace wabp {
 
@@ -79,7 +78,6 @@ class LogReplica {
   Timestamp next_confirmation_at_;
   /// Sequences that await replay; 0 marks the end of the initial ones.
   std::deque<std::uint64_t> replay_sequences_;
-  std::optional<VerifiableOrderSearch> order_search_;
 };
 
 }  // namespace wabp

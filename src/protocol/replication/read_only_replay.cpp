@@ -15,11 +15,7 @@ std::optional<std::vector<LogEntry>> try_read_replayed_entries(const LogRole& ro
       check_stored_catalogs(snapshot, state, role.catalog, snapshot.was_salvaged());
       epochs.merge_epochs(state);
       entries.clear();
-      std::vector<std::uint64_t> sequences = list_replayed_sequences(snapshot);
-      for (VerifiableOrderSearch search(role.operators, sequences); !search.is_finished();) {
-        std::ranges::copy(search.run_step(snapshot), std::back_inserter(sequences));
-      }
-      for (const std::uint64_t sequence : sequences) {
+      for (const std::uint64_t sequence : list_replayed_sequences(snapshot, role.operators)) {
         entries.push_back(read_entry(snapshot, sequence));
       }
     });

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 #include <algorithm>
+#include <map>
+#include <set>
 
 #include "protocol/orders/order_signature.hpp"
 #include "protocol/replication/log_contents.hpp"
@@ -9,8 +11,16 @@
 namespace wabp {
 namespace {
 
-/// Their verification takes about a millisecond.
-constexpr int kSearchStepOrderCount = 16;
+/// Returns the first of the actions that change the same setting as `action`.
+OrderAction get_setting_action(OrderAction action) {
+  if (sets_ownership(action)) {
+    return OrderAction::release;
+  }
+  if (is_reversal(action)) {
+    return action == OrderAction::unblock ? OrderAction::block : OrderAction::shadow_on;
+  }
+  return action;
+}
 
 std::vector<std::uint64_t> list_order_sequences(LogStore& store) {
   std::vector<std::uint64_t> sequences;
@@ -55,8 +65,8 @@ SignedOrder read_order(LogStore& store, std::uint64_t sequence) {
 }
 
 OrderSeries get_order_series(const OperatorOrder& order) {
-  const ByteVector bytes =
-      encode_values(order.area, order.action, order.ownership_id, order.zone_generation, order.operator_name);
+  const ByteVector bytes = encode_values(order.area, get_setting_action(order.action), order.ownership_id,
+                                         order.zone_generation, order.operator_name);
   return {std::uint64_t{to_underlying(order.scope)} << 32U | order.target, compute_log_hash(bytes)};
 }
 
@@ -64,40 +74,24 @@ bool is_later_in_series(const SignedOrder& first, const SignedOrder& second) {
   return std::tie(first.order.issued_at, first.signature) > std::tie(second.order.issued_at, second.signature);
 }
 
-std::vector<std::uint64_t> list_replayed_sequences(LogStore& store) {
+std::vector<std::uint64_t> list_replayed_sequences(LogStore& store, const std::vector<OperatorConfig>& operators) {
   std::optional<std::vector<std::uint64_t>> indexed_sequences = store.find_latest_order_sequences();
-  std::vector<std::uint64_t> sequences =
-      indexed_sequences ? std::move(*indexed_sequences) : find_latest_sequences(store);
-  std::ranges::sort(sequences);
-  return sequences;
-}
-
-VerifiableOrderSearch::VerifiableOrderSearch(const std::vector<OperatorConfig>& operators,
-                                             std::vector<std::uint64_t> replayed_sequences)
-    : operators_(operators),
-      sequences_(operators.empty() ? std::vector<std::uint64_t>{} : std::move(replayed_sequences)) {}
-
-std::vector<std::uint64_t> VerifiableOrderSearch::run_step(LogStore& store) {
-  std::vector<std::uint64_t> found_sequences;
-  for (int count = 0; count < kSearchStepOrderCount && !sequences_.empty(); ++count) {
-    const SignedOrder order = read_order(store, sequences_.back());
-    const OrderSeries series = get_order_series(order.order);
-    if (!has_checked_latest_orders_) {
-      if (has_replaced_key(order, operators_)) {
-        found_orders_[series];
-      }
-    } else if (const auto found = found_orders_.find(series);
-               found != found_orders_.end() && (!found->second || is_later_in_series(order, *found->second)) &&
-               verify_order(order, operators_)) {
-      found->second = order;
-      found_sequences.push_back(sequences_.back());
+  const std::vector<std::uint64_t> latest = indexed_sequences ? *indexed_sequences : find_latest_sequences(store);
+  std::set<OrderSeries> unverified_series;
+  for (const std::uint64_t sequence : operators.empty() ? std::vector<std::uint64_t>{} : latest) {
+    if (const SignedOrder order = read_order(store, sequence); has_replaced_key(order, operators)) {
+      unverified_series.insert(get_order_series(order.order));
     }
-    sequences_.pop_back();
   }
-  if (sequences_.empty() && !std::exchange(has_checked_latest_orders_, true) && !found_orders_.empty()) {
-    sequences_ = list_order_sequences(store);
+  std::set<std::uint64_t> sequences(latest.begin(), latest.end());
+  if (!unverified_series.empty()) {
+    for (const std::uint64_t sequence : list_order_sequences(store)) {
+      if (unverified_series.contains(get_order_series(read_order(store, sequence).order))) {
+        sequences.insert(sequence);
+      }
+    }
   }
-  return found_sequences;
+  return {sequences.begin(), sequences.end()};
 }
 
 }  // namespace wabp

@@ -53,24 +53,22 @@ class LogSummaryTest : public testing::Test {
     return text;
   }
 
-  std::vector<std::uint64_t> list_sequences() const {
-    return read_log_snapshot(directory.get_path(),
-                             [](LogStore& store, const LogState& /*state*/) { return list_replayed_sequences(store); });
+  std::vector<std::uint64_t> list_sequences(const std::vector<OperatorConfig>& operators = {}) const {
+    return read_log_snapshot(directory.get_path(), [&](LogStore& store, const LogState& /*state*/) {
+      return list_replayed_sequences(store, operators);
+    });
   }
 
-  /// Runs a substation's log, or else that of `master`, for a second. Returns the replayed orders.
-  std::vector<OrderEntry> run_node(const std::vector<LogEntry>& entries = {},
-                                   const std::optional<MasterConfig>& master = std::nullopt) {
+  /// Runs a substation's log until it has been verified, and returns the replayed orders.
+  std::vector<OrderEntry> run_substation(const std::vector<LogEntry>& entries = {}) {
     SqliteLogStore store(directory.get_path(), AccessMode::read_write);
-    const auto log = master ? make_deterministic_log_service(*master, store, Incarnation{})
-                            : make_deterministic_log_service(make_log_substation(), store, Incarnation{});
+    const auto log = make_deterministic_log_service(make_log_substation(), store, Incarnation{});
     std::ranges::for_each(entries, [&](const LogEntry& entry) { log->append_entry(entry); });
     std::vector<OrderEntry> orders;
     SilentSender sender;
     for (Timestamp now = kFirstOrderTime; now < kFirstOrderTime + 1s; now += 1ms) {
       log->on_timer(now, sender);
       while (const LogEntry* entry = log->read_replayed_entry()) {
-        initial_order_count = log->get_status().is_replay_complete ? initial_order_count : orders.size() + 1;
         orders.push_back(std::get<OrderEntry>(*entry));
       }
     }
@@ -82,11 +80,9 @@ class LogSummaryTest : public testing::Test {
   OperatorKey first_key = generate_operator_key("first");
   OperatorKey second_key = generate_operator_key("second");
   std::uint64_t corruption_count = 0;
-  /// The orders that preceded LogStatus::is_replay_complete.
-  std::size_t initial_order_count = 0;
 };
 
-TEST_F(LogSummaryTest, ReplaysTheLatestOrderOfEachSettingOperatorAndAction) {
+TEST_F(LogSummaryTest, ReplaysTheLatestOrderOfEachSettingAndOperator) {
   write_log(directory.get_path(),
             {.entries = {
                  make_order(OrderAction::unblock, 1s, first_key), make_order(OrderAction::block, 3s, first_key),
@@ -94,40 +90,31 @@ TEST_F(LogSummaryTest, ReplaysTheLatestOrderOfEachSettingOperatorAndAction) {
                  make_order(OrderAction::unblock, 5s, first_key, 1), make_order(OrderAction::shadow_off, 6s, first_key),
                  make_order(OrderAction::trip_test, 7s, first_key), make_order(OrderAction::adopt, 8s, first_key),
                  make_order(OrderAction::release, 9s, first_key)}});
-  EXPECT_THAT(list_sequences(), ElementsAre(2, 3, 4, 5, 6, 7, 8, 9));
+  EXPECT_THAT(list_sequences(), ElementsAre(2, 4, 5, 6, 7, 9));
   remove_summary_state();
-  EXPECT_THAT(list_sequences(), ElementsAre(2, 3, 4, 5, 6, 7, 8, 9));
+  EXPECT_THAT(list_sequences(), ElementsAre(2, 4, 5, 6, 7, 9));
 }
 
-TEST_F(LogSummaryTest, MasterFindsTheBlockOfItsKeyAfterItsStart) {
+TEST_F(LogSummaryTest, MasterReplaysABlockThatAnotherKeyOfItsOperatorHasLifted) {
   const OperatorKey other_key = generate_operator_key(first_key.name);
-  std::vector<OrderEntry> orders{make_order(OrderAction::block, 2s, first_key),
-                                 make_order(OrderAction::block, 1s, first_key)};
-  for (int index = 0; index < 100; ++index) {
-    orders.push_back(
-        make_order(index % 2 == 0 ? OrderAction::block : OrderAction::unblock, (3 + index) * 1s, other_key));
-  }
-  write_log(directory.get_path(), {.entries = {orders.begin(), orders.end()}});
-  MasterConfig master = make_log_master(kPrimary);
-  master.area.operators = {make_operator_config(first_key)};
-  EXPECT_THAT(run_node({}, master), ElementsAre(orders[100], orders[101], orders[1], orders[0]));
-  EXPECT_EQ(initial_order_count, 2);
-  master.area.operators = {make_operator_config(other_key)};
-  EXPECT_THAT(run_node({}, master), ElementsAre(orders[100], orders[101]));
+  write_log(directory.get_path(), {.entries = {make_order(OrderAction::block, 1s, first_key),
+                                               make_order(OrderAction::unblock, 2s, other_key)}});
+  EXPECT_THAT(list_sequences({make_operator_config(first_key)}), ElementsAre(1, 2));
+  EXPECT_THAT(list_sequences({make_operator_config(other_key)}), ElementsAre(2));
 }
 
 TEST_F(LogSummaryTest, SupersededOrderIsReadBackIfTheNodeAppendsItAgain) {
-  const OrderEntry earlier = make_order(OrderAction::block, 1s, first_key);
-  const OrderEntry later = make_order(OrderAction::block, 2s, first_key);
-  write_log(directory.get_path(), {.entries = {earlier, later}});
-  EXPECT_THAT(run_node({earlier}), ElementsAre(later, earlier));
+  const OrderEntry block = make_order(OrderAction::block, 1s, first_key);
+  const OrderEntry unblock = make_order(OrderAction::unblock, 2s, first_key);
+  write_log(directory.get_path(), {.entries = {block, unblock}});
+  EXPECT_THAT(run_substation({block}), ElementsAre(unblock, block));
 }
 
 TEST_F(LogSummaryTest, MissingOrderRowLosesNoBlock) {
   const OrderEntry block = make_order(OrderAction::block, 1s, first_key);
   write_log(directory.get_path(), {.entries = {block}});
   open_database().execute_sql("DELETE FROM summaries");
-  EXPECT_THAT(run_node(), ElementsAre(block));
+  EXPECT_THAT(run_substation(), ElementsAre(block));
   EXPECT_EQ(corruption_count, 1);
 }
 
@@ -163,7 +150,7 @@ TEST_F(LogSummaryTest, MigrationBuildsTheSameRows) {
     const PageQuery query{
         .last = Tick{}, .includes_coverage = true, .coverage = {{kFirstOrderTime + 10s, kFirstOrderTime + 12s}}};
     EXPECT_THAT(read_log_page(directory.get_path(), query).entries, testing::SizeIs(testing::Ge(2000)));
-    EXPECT_THAT(run_node(), testing::SizeIs(7));
+    EXPECT_THAT(run_substation(), testing::SizeIs(7));
     EXPECT_EQ(corruption_count, 0);
     EXPECT_EQ(dump_summary(), expected_rows);
     EXPECT_THAT(read_log_page(directory.get_path(), query).entries, testing::SizeIs(testing::Le(10)));
