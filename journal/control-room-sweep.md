@@ -27,11 +27,11 @@ No pulse was lost without `events_lost`, repeated or sent without its cause, and
 | The same | 9200032 | Two of the area's three substations had just started, and reported `no_holder` until their first heartbeat. Inferred | Stays. Neither could have tripped then |
 | An explanation's reason differed from its row's | 9200013, 9200035, 9200038 | The order of the entries | [Fixed](bugs/explanation-had-another-reason-than-its-row.md) |
 | A moving zone's row named a substation that had tripped; an event report lacked its fault | 9200025 | One area's view | [Fixed](bugs/late-row-of-a-moving-zone-named-a-substation-that-tripped.md), but for the names after the loss of both disks |
-| A status named the right holder with its former epoch | 9200030 | The first answer of a master that had been paused for 6 s | Stays |
+| A status named the right holder with its former epoch | 9200030 | The first answer of a master that had been paused for 6 s | Stays. Expected failure: `area.PartialKnowledge.StatusAfterAPauseNamesTheHoldersCurrentEpoch`, in which the holder restarts during the pause |
 | A zone that read protected was refused, or late | 9200034, 9200041 | Another fault had begun 6 and 13 ms earlier | Limits of the fault rule; both have their rows |
 | `zone_locked_out` came on after 0.5 s | 9200001, 9200004, 9200009 | The audit's client read events up to 0.55 s late, once from a process that had ended | The audit uses the time tags |
 | `test-trip` took 4.503 s | 9200009 | The command needed 1.5 s to start, and the run ended | The host |
-| `network_b_failed` without a failure | 9200041 | Slow routes of a master that the run's first status lacked | The exemption reads the first 2 s |
+| `network_b_failed` without a failure | 9200041 | Slow routes of a master that the run's first status lacked | The exemption reads the first 2 s, but only statuses that end before the first failure. That bound came after the runs, which were not judged again |
 
 Seven more runs with those fixes, the seeds 9200044 to 9200050, had no flag. None of them had a rollout.
 
@@ -39,6 +39,7 @@ Seven more runs with those fixes, the seeds 9200044 to 9200050, had no flag. Non
 the time since its last entry of coverage. The row only claims less, as `unconfirmed` is documented, so nothing was changed.
 
 **A tie line's breaker-failure stage** has breakers that only the other area measures. Its `zone_locked_out` ignores them. Invalid quality would have lasted for as long as no breaker is locked out.
+Its expected failure is `area.PartialKnowledge.TieStageIsLockedOutByTheOtherAreasBreaker`.
 
 ## The live page
 

@@ -18,6 +18,7 @@ A report has the sender's own observations, never what its peer told it, so two 
 Pages follow the order of the zones, under a digest of their ids. Ids in each page would survive differing files, at five times the size. While the files differ, each master says what it sees alone.
 
 The peer's alarms are not exchanged. So the holder can read `area_protected` while `wabp status` reads `degraded` for an alarm of the standby alone; the standby's own points have that alarm.
+Its expected failure is `area.PartialKnowledge.PointsIncludeThePeersAlarms`.
 
 ## No holder
 

@@ -8,3 +8,4 @@
 | An event report lacked the fault that it was for | It reads one area, which had grouped the windows differently | The fault is added if it is missing | `HistoryRows.EventHasItsFaultEvenIfOnlyAnotherAreaLoggedIt` |
 
 **Limit.** In that run, both masters of the former owner later lost their disks. Their refilled logs lack the departed zone's description, so they list its earlier trips under the name `unknown`, with only the ends that the area still has.
+Its expected failure is `area.PartialKnowledge.MovedZonesRowKeepsItsNameAfterItsFormerMastersLoseTheirDisks`.

@@ -93,8 +93,12 @@ class AuditExemptionTest(unittest.TestCase):
         self.assertEqual(self.list_alarm_symptoms("network_b_failed"), symptoms)
         # Only the node's own alarm at the start of the run shows that its route is too long.
         for name, started_at, expected in (("east", 0, symptoms), ("west", INCEPTION, symptoms), ("west", 0, set())):
-            self.history.statuses = [{"started_at": started_at, "areas": [
+            self.history.statuses = [{"started_at": started_at, "ended_at": started_at + 10 * MILLISECOND, "areas": [
                 {"alarms": [{"alarm": "network_b_failed", "nodes": [name]}]}]}]
+            self.assertEqual(self.list_alarm_symptoms("network_b_failed"), expected)
+        # A failure that begins before that status ends may be the alarm's cause.
+        for failure_time, expected in ((5 * MILLISECOND, symptoms), (300 * MILLISECOND, set())):
+            self.history.failure_spans = [(failure_time, INCEPTION)]
             self.assertEqual(self.list_alarm_symptoms("network_b_failed"), expected)
 
     def test_rejected_command_explains_a_mismatch_only_for_60_seconds(self) -> None:

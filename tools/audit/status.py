@@ -186,9 +186,11 @@ def check_alarms(history: History) -> Iterator[str]:
 
 def has_slow_second_route(history: History, name: str) -> bool:
     """The second network's routes are fixed detours. One that exceeds the deadline does so from the run's start."""
+    first_failure_time = min((start for start, _ in history.failure_spans), default=NEVER)
     return 2 * history.scenario["network"]["delay_ms"][1] * MILLISECOND > DEADLINE and any(
         alarm["alarm"] == "network_b_failed" and name in alarm["nodes"] for status in history.statuses
         if status["started_at"] < history.description.started_at + RECOVERY_TIME
+        and status["ended_at"] < first_failure_time
         for area in status["areas"] for alarm in area["alarms"])
 
 

@@ -72,14 +72,14 @@ TEST_F(ReleasedFilesTest, QueriesGiveTheReleasedAnswers) {
                     [](const nlohmann::json& row) { return std::pair(row["time"], row["zone_id"]); });
   expect_same_values(query_run({"decisions"}), expected);
   expect_same_values(query_run({"audit"}), read_json("expected/audit.json"));
+  // By fault id. A later version wrote this file from the same logs.
+  const nlohmann::json strongest_frames = read_json("strongest_refusal_frames.json");
   for (nlohmann::json explanation : read_json("expected/explanations.json")) {
     const nlohmann::json actual = query_run({"explain", explanation["id"]});
     if (actual["outcome"] == "refused") {
       // That release showed a refusal's first tick, not its strongest.
       EXPECT_GE(find_largest_current_pu(actual), find_largest_current_pu(explanation)) << explanation["id"];
-      for (nlohmann::json& frame : explanation["frames"]) {
-        frame = {{"terminal", frame["terminal"]}, {"direction", frame["direction"]}, {"since_ms", frame["since_ms"]}};
-      }
+      explanation["frames"] = strongest_frames.at(explanation["id"].get<std::string>());
     }
     expect_same_values(actual, explanation);
     run_program({"wabp", "explain", explanation["id"], get_path("run"), "--csv"});
