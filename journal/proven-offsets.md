@@ -44,8 +44,7 @@ After a restart or a step, a line stays refused while no route between its ends 
 | Half an area | 334 | 0 | 1,427 | 214 | 1,031 | 17 |
 | A whole area | 359 | 0 | 1,904 | 147 | 821 | 0 |
 
-Release 0.7.0 tripped healthy lines in 2 of the first 16 runs. 15 of the 17 runs had only [false violations](bugs/false-violations-under-wrong-clocks.md) of the checker. Seeds 440065 and 440363 still report an epoch ahead of its clock.
-That is untraced, and has no test: with the masters cycles apart, each may raise the lead above the other's epoch again, beyond the 1 s that the checker allows.
+Release 0.7.0 tripped healthy lines in 2 of the first 16 runs. 15 of the 17 runs had only [false violations](bugs/false-violations-under-wrong-clocks.md) of the checker. Seeds 440065 and 440363 still report [an epoch ahead of its clock](bugs/split-clocks-raise-the-epoch-lead-twice.md).
 The runs list 178,588 refused windows of healthy zones: while its clock is distrusted, a substation refuses every zone at each disturbance. The sweep has no dead-station stage, and so missed [that trip](bugs/clock-error-tripped-a-silent-station.md).
 
 With `--right-clocks --seed 450000 --runs 150`, 77 of them beside a standby 6 ms slower, neither build refused any of 1,200 faults. 24 were late, all behind a detour, against 27 with 0.7.0.

@@ -2,6 +2,7 @@
 #include <numbers>
 
 #include "protection/replay/core_failure_case.hpp"
+#include "support/expected_failure.hpp"
 
 namespace wabp {
 namespace {
@@ -124,6 +125,55 @@ TEST_F(KnownRefusalTest, BalancedResistiveFaultOfALoadedLineTrips) {
   // The first half wave is so short that the tick of its onset holds its crest.
   set_fault("a", 304, 0.23);
   EXPECT_THAT(replay_network().trips, Contains("AB"));
+}
+
+// See journal/bugs/resistive-fault-read-as-external.md.
+TEST_F(KnownRefusalTest, ResistiveFaultWithoutAVoltageTransientTrips) {
+  static constexpr double kFaultResistancePu = 0.5;
+  static constexpr double kRiseTimeConstantMs = 0.3;
+  // The voltages take the fault's steady state at once. The currents reach it with kRiseTimeConstantMs.
+  const auto replay_current_step = [](double inception_ms, double load_pu) {
+    RadialGridCase step{.loads_pu = {load_pu, 0.1}, .faulted_phase_count = 0, .inception_ms = inception_ms};
+    // The fault is in the middle of AB, and a second source at C feeds it too.
+    const Phasor source_c_pu{0.004, 0.05};
+    const Phasor impedance_a_pu = step.source_impedance_pu + 0.5 * step.line_impedance_pu;
+    const Phasor impedance_c_pu = source_c_pu + 1.5 * step.line_impedance_pu;
+    const Phasor current_pu = 1.0 / (1.0 / (1.0 / impedance_a_pu + 1.0 / impedance_c_pu) + kFaultResistancePu);
+    const Phasor from_a = current_pu * impedance_c_pu / (impedance_a_pu + impedance_c_pu);
+    const Phasor from_c = current_pu - from_a;
+    const std::map<std::string, Phasor> increments{{"A", -from_a * step.source_impedance_pu},
+                                                   {"B", -from_c * (source_c_pu + step.line_impedance_pu)},
+                                                   {"C", -from_c * source_c_pu},
+                                                   {"feeder@A", -from_a},
+                                                   {"AB@A", from_a},
+                                                   {"AB@B", from_c},
+                                                   {"feeder@B", 0},
+                                                   {"BC@B", -from_c},
+                                                   {"BC@C", from_c},
+                                                   {"feeder@C", -from_c}};
+    step.distort_samples = [&](const std::string& instrument, std::size_t, double time_ms, PhaseSamples& samples) {
+      const auto sample_increment = [&](double at_ms) {
+        return (increments.at(instrument) * std::polar(std::numbers::sqrt2, std::numbers::pi * at_ms / 10)).real();
+      };
+      if (time_ms > inception_ms && time_ms < inception_ms + 100) {
+        const double decay = instrument.size() == 1 ? 0 : std::exp((inception_ms - time_ms) / kRiseTimeConstantMs);
+        samples[0] += sample_increment(time_ms) - decay * sample_increment(inception_ms);
+      }
+    };
+    return replay_radial_grid(step);
+  };
+  constexpr double kVoltagePeakMs = 400;
+  EXPECT_THAT(replay_current_step(kVoltagePeakMs, 0.1).trips, testing::ElementsAre("AB"));
+  EXPECT_THAT(replay_current_step(kVoltagePeakMs + 5, 1.5).trips, testing::ElementsAre("AB"));
+
+  const auto is_line_refusal =
+      AllOf(Field(&ZoneEvent::zone, "AB"), Field(&ZoneEvent::refusal_reason, RefusalReason::contradictory_evidence));
+  EXPECT_THAT(replay_current_step(kVoltagePeakMs, 1.5),
+              has_known_bug("a current step without a voltage transient reads as an external event",
+                            Field(&RadialGridOutcome::trips, testing::ElementsAre("AB")),
+                            AllOf(Field(&RadialGridOutcome::trips, testing::IsEmpty()),
+                                  Field(&RadialGridOutcome::refusals,
+                                        AllOf(testing::Not(testing::IsEmpty()), testing::Each(is_line_refusal))))));
 }
 
 }  // namespace

@@ -110,6 +110,58 @@ TEST(KnownViolations, ResistiveBusFaultBesideABoltedFaultOfItsTransformerHasARow
                                 "P4: the fault on bus s0000 230kV at 9385.000 ms was neither decided nor refused")));
 }
 
+// See journal/bugs/outages-latch-a-failed-ct-pair.md.
+TEST(KnownViolations, OneCoreTransformerTripsSecondsAfterOverlappingBusOutages) {
+  const auto simulate_transformer_fault = [](const std::string& earlier_events) {
+    const Scenario scenario = parse_scenario(
+        "seed = 7700023\nduration_ms = 5001\ngrid = {substations = 6, one_core_percent = 100}\n"
+        "protection.trip_delay_ms = 100\nevent = [" +
+            earlier_events + "{at_ms = 5000, action = 'fault', element_name = 'transformer s0000 230kV', type = 'ag'}]",
+        "bus_outages.toml");
+    const Report report = check_run(simulate_scenario(scenario, make_plan(scenario)).record);
+    EXPECT_THAT(report.invalid_reasons, testing::IsEmpty());
+    EXPECT_THAT(format_violations(report), testing::IsEmpty());
+    const FaultReport& fault = report.faults.at(report.faults.size() - 1);
+    return std::pair(fault.outcome, fault.refusal_reason);
+  };
+  const auto is_on_time = testing::Pair(FaultOutcome::on_time, testing::_);
+  EXPECT_THAT(simulate_transformer_fault(""), is_on_time);
+  EXPECT_THAT(
+      simulate_transformer_fault(
+          "{at_ms = 900, action = 'fault', element_name = 'bus s0001 138kV', type = 'ag', local_clear_ms = 70},"
+          "{at_ms = 1100, action = 'fault', element_name = 'bus s0000 230kV', type = 'ag', local_clear_ms = 70},"
+          "{at_ms = 1400, action = 'fault', element_name = 'bus s0000 138kV', type = 'ag', local_clear_ms = 70},"),
+      has_known_bug("outages make healthy CTs of one core count as a failed pair", is_on_time,
+                    testing::Pair(FaultOutcome::refused, RefusalReason::bad_quality)));
+}
+
+// See journal/bugs/split-clocks-raise-the-epoch-lead-twice.md.
+TEST(KnownViolations, EpochLeadRisesOnceWhileHalfAnAreaIsTwoCyclesAhead) {
+  const Scenario scenario = parse_scenario(R"(seed = 2
+duration_ms = 2000
+grid.substations = 6
+network.delay_ms = [2, 4]
+event = [{at_ms = 300, action = "clock_step", offset_ms = 37.311, target = "s0001"},
+         {at_ms = 300, action = "clock_step", offset_ms = 37.311, target = "s0003"},
+         {at_ms = 300, action = "clock_step", offset_ms = 37.311, target = "s0004"},
+         {at_ms = 300, action = "clock_step", offset_ms = 37.311, target = "area0-primary"},
+         {at_ms = 308, action = "fault", local_clear_ms = 80, reclose_after_ms = 150, repeat = 4, every_ms = 450}]
+)",
+                                           "split_clocks.toml");
+  const RunRecord record = simulate_scenario(scenario, make_plan(scenario)).record;
+  const Report report = check_run(record);
+  EXPECT_THAT(report.invalid_reasons, testing::IsEmpty());
+  EXPECT_THAT(format_violations(report),
+              has_known_bug("masters whose clocks differ raise the epoch lead twice", testing::IsEmpty(),
+                            testing::Each(testing::MatchesRegex(
+                                "P5: area0-[a-z]+ claimed epoch [0-9]+ at [0-9.]+ ms, which is ahead of its clock"))));
+  // An epoch is twice the microseconds of the instant of its selection, plus the index of its master.
+  for (const AuthorityClaim& claim : record.traffic.claims) {
+    const Timestamp selected_at{static_cast<std::int64_t>(to_underlying(claim.epoch) / 2) * 1us};
+    EXPECT_LT(selected_at - claim.from, 2100ms);
+  }
+}
+
 TEST(StationsCampaign, StuckBusBreakerBesideASecondBusFaultHasARow) {
   EXPECT_THAT(list_small_area_failures(FailureClass::stations, 8400074), testing::IsEmpty());
 }
