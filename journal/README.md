@@ -221,3 +221,4 @@ Start with [the main job and its target](main-job-and-target.md), [handover](han
 - [review-of-changed-tests-after-0.7.0](review-of-changed-tests-after-0.7.0.md): Seven changes checked less than before, and six were repaired.
 - [review-of-changed-tests-with-the-lease-trial](review-of-changed-tests-with-the-lease-trial.md): Five changes checked less than before. Four were repaired, and one is the cost of a fix.
 - [review-of-claimed-impossibilities](review-of-claimed-impossibilities.md): Twelve claims that no fix exists were refuted in whole or in part, three of them healthy trips. The others are upheld or are trade-offs.
+- [review-of-changed-tests-before-0.8.0](review-of-changed-tests-before-0.8.0.md): Ten changes of tests and rules were weaker, and the new recovery check excused too much.
