@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <set>
 
 #include "common/core/equipment_ports.hpp"
 #include "testbed/checker/evidence_times.hpp"
@@ -39,6 +40,29 @@ bool is_delivery_binding(const RunAnalysis& analysis, const CommandTraffic& comm
                               &ZoneTerminal::substation);
 }
 
+/// Counts the demands of `window`. Overlapping demands have the same span, and count once.
+std::size_t count_separate_demands(const RunAnalysis& analysis, const IndexedWindow& window) {
+  std::set<Timestamp> start_times;
+  for (const Demand& demand : analysis.demands) {
+    if (demand.zone != window.first.zone) {
+      continue;
+    }
+    // Demand::windows lists a window for only one instant of a repeated tick.
+    const TimeSpan span{demand.span.from - 1ms, demand.span.until + kFilterMemory};
+    const auto is_in_span = [&](Timestamp time) { return span.contains(time); };
+    const auto has_measured_in_span = [&](const ZoneTerminal& member) {
+      return std::ranges::any_of(
+          analysis.get_timeline(member.substation).find_true_times(*window.second.get_first_evidence_tick()),
+          is_in_span);
+    };
+    if (std::ranges::count(demand.windows, &window) > 0 ||
+        std::ranges::any_of(analysis.get_zone(demand.zone).terminals, has_measured_in_span)) {
+      start_times.insert(demand.span.from);
+    }
+  }
+  return start_times.size();
+}
+
 /// A master must derive each deadline from the delivery of the frames that its decision rests on.
 void check_stated_deadlines(const RunAnalysis& analysis, const IndexedWindow& window, Report& report) {
   const Duration command_deadline = analysis.get_area(window.first.zone).timing.command_deadline;
@@ -49,7 +73,8 @@ void check_stated_deadlines(const RunAnalysis& analysis, const IndexedWindow& wi
     const auto is_of_other_fault = [&](const CommandTraffic* other) {
       const auto [earlier, later] = std::minmax(command->first_sent_at, other->first_sent_at);
       return other->master == command->master &&
-             timeline.get_clock_offset(earlier) - timeline.get_clock_offset(later) >= kMaxTickRegression;
+             timeline.get_clock_offset(earlier) - timeline.get_clock_offset(later) >= kMaxTickRegression &&
+             count_separate_demands(analysis, window) > 1;
     };
     if (timeline.is_down(span) || std::ranges::any_of(window.second.commands, is_of_other_fault)) {
       continue;

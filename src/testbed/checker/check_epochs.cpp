@@ -1,5 +1,4 @@
 #include <map>
-#include <set>
 #include <utility>
 
 #include "common/wire/endpoint.hpp"
@@ -52,7 +51,7 @@ void check_claimed_epochs(const RunAnalysis& analysis, Report& report) {
     claims.emplace(analysis.get_timeline(claim.master).to_true_time(claim.from, claim.first_sent_at), &claim);
   }
   std::map<AreaId, const AuthorityClaim*> previous_claims;
-  std::set<std::pair<AreaId, Epoch>> claimed_epochs;
+  std::map<std::pair<AreaId, Epoch>, const AuthorityClaim*> last_epoch_claims;
   for (const auto& entry : claims) {
     const AuthorityClaim& claim = *entry.second;
     const AuthorityClaim* previous = std::exchange(previous_claims[claim.area], &claim);
@@ -62,8 +61,12 @@ void check_claimed_epochs(const RunAnalysis& analysis, Report& report) {
                                     to_underlying(claim.epoch), analysis.format_time(claim.from), defect)});
     };
     // A master whose clock is ahead begins its term early in true time, while its peer continues the preceding one.
-    const bool continues_earlier_term = !claimed_epochs.emplace(claim.area, claim.epoch).second &&
-                                        previous->master != claim.master && claim.from < previous->from;
+    // Epochs must rise across a backward step, so no term continues across one.
+    const AuthorityClaim* earlier = std::exchange(last_epoch_claims[{claim.area, claim.epoch}], &claim);
+    const NodeTimeline& timeline = analysis.get_timeline(claim.master);
+    const bool continues_earlier_term =
+        earlier != nullptr && previous->master != claim.master && claim.from < previous->from &&
+        timeline.count_backward_steps(earlier->first_sent_at) == timeline.count_backward_steps(claim.first_sent_at);
     // check_authority() judges claims that overlap.
     if (previous != nullptr && claim.epoch < previous->epoch && entry.first > previous->last_sent_at &&
         !continues_earlier_term) {

@@ -93,5 +93,15 @@ TEST_F(BreakerSetTest, StubFaultMustNotTripTheIsolatedLine) {
   expect_violation(Promise::p6, "with breaker t0, which is not needed");
 }
 
+TEST_F(BreakerSetTest, OnlyAnOpenBreakerLeavesTheOthersToItsFailureStage) {
+  // Of the zone's terminals, only `kBayBreaker` bounds this element.
+  record.grid.faults[0].element = middle_bus;
+  trip_breakers({kBayBreaker});
+  expect_violation(Promise::p4, "without breaker feeder, which is needed");
+  record.grid.disturbances->push_back({kStart, kStart, kBayBreaker});
+  EXPECT_THAT(check_record().faults.at(0).necessary_breakers, testing::ElementsAre(kBayBreaker));
+  expect_violation(Promise::p4, "the breaker_failure stage of the fault on west-line");
+}
+
 }  // namespace
 }  // namespace wabp

@@ -21,5 +21,19 @@ TEST_F(ClaimTimes, StepBetweenReadingTheClockAndSendingDoesNotLengthenAClaim) {
   expect_violation(Promise::p5, "the bids claimed authority for both masters");
 }
 
+TEST_F(ClaimTimes, TermDoesNotContinueAcrossABackwardStep) {
+  add_leader_term();
+  add_trip();
+  add_leader_term(kStandbyEpoch, kEnd + 1s, kEnd + 2s);
+  InjectedEvent& step = add_event(InjectedAction::clock_step, kPrimary, kEnd + 3s);
+  step.targets = record.hosts[0].nodes;
+  step.clock_offset = clock_offset = -3500ms;
+  expect_no_violation();
+  // The reading of this claim precedes that of the higher epoch's.
+  send_message(kPrimary, kWest, Bid{.epoch = kPrimaryEpoch, .holds_authority = true, .held_until = kEnd + 503ms},
+               kEnd + 4s);
+  expect_violation(Promise::p5, "after the higher epoch 13");
+}
+
 }  // namespace
 }  // namespace wabp

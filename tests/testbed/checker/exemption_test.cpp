@@ -229,6 +229,23 @@ TEST_F(RepeatedTick, SecondDeliveryStartsTheDeadline) {
   expect_violation(Promise::p4, "counted the deadline");
 }
 
+TEST_F(RepeatedTick, OnlyASecondFaultExcusesTheDeadlinesOfAWindow) {
+  add_trip({.evidence_time_error = 1ms});
+  InjectedEvent& step = add_event(InjectedAction::clock_step, kPrimary, kInception + 1s);
+  step.targets = record.hosts[0].nodes;
+  step.clock_offset = clock_offset = -2s;
+  const ProvenDecision content{.decision = ScriptedTrip{}.decision,
+                               .epoch = kPrimaryEpoch,
+                               .deadline = kEvidenceTime + 15ms,
+                               .evidence_tick = kEvidenceTick};
+  send_message(kPrimary, kWest, Command{content}, kEvidenceTime + 2s);
+  expect_violation(Promise::p4, "counted the deadline");
+  record.grid.faults.push_back(record.grid.faults[0]);
+  record.grid.faults[1].periods[0] = {kInception + 2s, kInception + 2333ms};
+  EXPECT_THAT(check_record().violations,
+              testing::Each(testing::Field(&Violation::detail, testing::Not(testing::HasSubstr("counted the")))));
+}
+
 TEST_F(ExemptionLimits, OnlyAStallAtTheDeliveryExcusesALaterDeadline) {
   record.description->is_virtual_time = false;
   add_trip({.evidence_time_error = 20ms});
