@@ -289,6 +289,10 @@ std::uint64_t GridSimulator::get_digest() const { return implementation_->digest
 
 Tick GridSimulator::get_horizon() const { return implementation_->system_.timeline.get_present(); }
 
+bool GridSimulator::is_breaker_closed(TerminalId breaker) const {
+  return implementation_->system_.solver.is_breaker_closed(breaker);
+}
+
 void GridSimulator::trip_breaker(TerminalId breaker, Timestamp now) {
   implementation_->system_.switchgear.trip_breaker(breaker, TripOrigin::wabp, now);
 }

@@ -49,6 +49,7 @@ class GridSimulator {
   /// Returns the last tick whose updates have been emitted.
   Tick get_horizon() const;
 
+  bool is_breaker_closed(TerminalId breaker) const;
   void trip_breaker(TerminalId breaker, Timestamp now);
   /// Drives the breaker's recloser to lockout, until the breaker next closes.
   void lock_out_breaker(TerminalId breaker);

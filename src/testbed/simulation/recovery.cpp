@@ -4,6 +4,8 @@
 
 #include "node/master/master.hpp"
 #include "node/substation/substation.hpp"
+#include "planning/planner/node_config.hpp"
+#include "platform/adapters/simulated/instrument.hpp"
 
 namespace wabp {
 namespace {
@@ -26,6 +28,13 @@ bool is_ct_failure(const ScenarioEvent& event) {
          (failure->kind == InstrumentFailureKind::ct_open || failure->kind == InstrumentFailureKind::ct_reversed);
 }
 
+bool has_order(const Scenario& scenario, OrderAction action, OrderAction reversal) {
+  return std::ranges::any_of(scenario.events, [&](const ScenarioEvent& event) {
+    const auto* order = std::get_if<OrderEvent>(&event.action);
+    return order != nullptr && (order->action == action || (order->action == reversal && order->duration));
+  });
+}
+
 std::uint64_t count_rejected_datagrams(const TrafficCounters& traffic) {
   std::uint64_t count = 0;
   for_each_enumerator<DropCause>([&](DropCause cause) {
@@ -37,9 +46,11 @@ std::uint64_t count_rejected_datagrams(const TrafficCounters& traffic) {
 }  // namespace
 
 RecoveryCheck::RecoveryCheck(const Scenario& scenario, const Plan& plan,
-                             std::span<const std::unique_ptr<SimulatedNode>> nodes, NetworkModel& network,
-                             Timestamp now)
-    : plan_(plan),
+                             std::span<const std::unique_ptr<SimulatedNode>> nodes, const GridSimulator& grid,
+                             NetworkModel& network, Timestamp now)
+    : scenario_(scenario),
+      plan_(plan),
+      grid_(grid),
       nodes_(nodes),
       has_failed_equipment_(std::ranges::any_of(scenario.events, is_lasting_equipment_failure)),
       had_failed_ct_(std::ranges::any_of(scenario.events, is_ct_failure)),
@@ -99,8 +110,9 @@ void RecoveryCheck::add_alarm_defects(const PlanNode& node, AlarmSet alarms, std
   const auto is_explained = [&](Alarm alarm) {
     switch (alarm) {
       case Alarm::operator_block:
+        return has_order(scenario_, OrderAction::block, OrderAction::unblock);
       case Alarm::shadow_mode:
-        return true;
+        return has_order(scenario_, OrderAction::shadow_on, OrderAction::shadow_off);
       case Alarm::bad_measurement:
         return has_failed_equipment_ || had_failed_ct_;
       case Alarm::standing_differential:
@@ -123,6 +135,24 @@ void RecoveryCheck::add_alarm_defects(const PlanNode& node, AlarmSet alarms, std
   });
 }
 
+bool RecoveryCheck::has_closed_one_core_coupler(NodeId substation, const std::string& zone_name) const {
+  const SubstationConfig config = make_substation_config(plan_, substation);
+  const auto zone = std::ranges::find(config.zones, zone_name, &ZoneConfig::name);
+  if (zone == config.zones.end() || zone->kind != ZoneKind::bus) {
+    return false;
+  }
+  const auto find_main_busbar = [&](const TerminalConfig& terminal) {
+    return std::ranges::find(config.buses, terminal.bus, &BusConfig::id)->main_busbar;
+  };
+  const TerminalConfig& bay = *std::ranges::find(config.terminals, zone->terminals.at(0).terminal, &TerminalConfig::id);
+  const BusId main_busbar = find_main_busbar(bay).value_or(bay.bus);
+  // The terminals of the other busbars are the couplers.
+  return std::ranges::any_of(config.terminals, [&](const TerminalConfig& terminal) {
+    return find_main_busbar(terminal) == main_busbar && grid_.is_breaker_closed(terminal.get_breaker()) &&
+           !has_second_core(terminal.get_breaker(), scenario_.one_core_percent, scenario_.seed);
+  });
+}
+
 void RecoveryCheck::add_zone_defects(const PlanNode& node, const MasterStatus& status,
                                      std::vector<std::string>& defects) const {
   if (has_failed_equipment_) {
@@ -134,8 +164,13 @@ void RecoveryCheck::add_zone_defects(const PlanNode& node, const MasterStatus& s
           fmt::format("{} reads {} for its zone {}", node.name, get_name(status.zones[index]->reason), index));
     }
   }
+  const MasterConfig& config = std::get<MasterDaemonConfig>(nodes_[to_underlying(node.id)]->get_files().config).master;
   for (std::size_t index = 0; index < status.breaker_verdicts.size(); ++index) {
     for (const auto& [substation, verdict] : status.breaker_verdicts[index]) {
+      if (verdict.verdict == Verdict::position_unproven &&
+          has_closed_one_core_coupler(substation, config.zones.at(index).name)) {
+        continue;
+      }
       // The rule never trips a zone with a feeder that has no CT, or some buses with a CT of one core.
       if (!verdict.is_healthy() && verdict.verdict != Verdict::rule_not_satisfied) {
         defects.push_back(fmt::format("{} answers the dry run of {} for its zone {} with {}",

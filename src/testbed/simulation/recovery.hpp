@@ -5,6 +5,7 @@
 
 #include "node/master/master_status.hpp"
 #include "testbed/network/network_model.hpp"
+#include "testbed/power/grid_simulator.hpp"
 #include "testbed/scenario/scenario.hpp"
 #include "testbed/simulation/simulated_node.hpp"
 
@@ -18,9 +19,9 @@ class RecoveryCheck {
  public:
   static constexpr Duration kSampleInterval = 100ms;
 
-  /// `plan` and `nodes`, which is indexed by NodeId, must outlive the check.
+  /// `scenario`, `plan`, `grid` and `nodes`, which is indexed by NodeId, must outlive the check.
   RecoveryCheck(const Scenario& scenario, const Plan& plan, std::span<const std::unique_ptr<SimulatedNode>> nodes,
-                NetworkModel& network, Timestamp now);
+                const GridSimulator& grid, NetworkModel& network, Timestamp now);
 
   /// Describes each difference. Call it once in each kSampleInterval, `elapsed` after the last failure has ended.
   /// A held alarm counts only if its cause has recurred, or was too recent for it to end within kMaxRecoveryTime.
@@ -39,8 +40,12 @@ class RecoveryCheck {
   void add_alarm_defects(const PlanNode& node, AlarmSet alarms, std::uint64_t rejection_count, Duration elapsed,
                          std::vector<std::string>& defects);
   void add_zone_defects(const PlanNode& node, const MasterStatus& status, std::vector<std::string>& defects) const;
+  /// Returns whether `zone_name` is the bus zone of a double busbar with a closed coupler whose CT has one core.
+  bool has_closed_one_core_coupler(NodeId substation, const std::string& zone_name) const;
 
+  const Scenario& scenario_;
   const Plan& plan_;
+  const GridSimulator& grid_;
   std::span<const std::unique_ptr<SimulatedNode>> nodes_;
   /// An instrument, a position input or a DC supply stays failed, which only the grid simulator could repair.
   bool has_failed_equipment_;

@@ -54,6 +54,7 @@ class SimulatedNode final : private Transport, private BreakerDriver {
   /// Bounds the memory of the datagrams that arrive while the process is down or paused.
   void trim_queue(Timestamp now);
 
+  const NodeFiles& get_files() const { return files_; }
   bool is_running() const { return is_running_; }
   std::uint64_t get_start_count() const { return start_count_; }
   /// Returns nullptr unless the node is a master that is between two iterations of its event loop.

@@ -136,7 +136,7 @@ class Simulation final : private Testbed, private NodeEnvironment, private Rollo
   }
 
   void wait_for_recovery(SimulationResult& result) {
-    RecoveryCheck check(scenario_, plan_, nodes_, network_, now_);
+    RecoveryCheck check(scenario_, plan_, nodes_, grid_, network_, now_);
     result.recovery_defects = check.find_defects({});
     while (!result.recovery_defects.empty() && result.recovery_time < kMaxRecoveryTime) {
       run_until(now_ + RecoveryCheck::kSampleInterval);

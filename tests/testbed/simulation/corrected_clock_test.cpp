@@ -1,5 +1,6 @@
 // See journal/bugs/state-of-a-wrong-clock-outlasts-its-correction.md.
 
+#include "testbed/campaign/campaign.hpp"
 #include "testbed/simulation/simulated_run.hpp"
 
 namespace wabp {
@@ -105,6 +106,13 @@ TEST(RecoveryCheck, EndsEveryKindOfLastingFailure) {
     EXPECT_THAT(result.recovery_defects, testing::IsEmpty()) << failure;
     EXPECT_THAT(result.recovery_time, testing::AllOf(testing::Gt(0ms), testing::Le(3s))) << failure;
   }
+}
+
+TEST(RecoveryCheck, AcceptsUnprovenPositionsAtAClosedCouplerWithOneCore) {
+  CampaignOptions options;
+  options.failure_class = FailureClass::backup_duty;
+  options.area_sizes = std::array{5, 8};
+  EXPECT_THAT(execute_campaign_run(options, 7700018).failures, testing::IsEmpty());
 }
 
 }  // namespace
