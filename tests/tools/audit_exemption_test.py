@@ -110,6 +110,14 @@ class AuditExemptionTest(unittest.TestCase):
             self.history.commands = [SimpleNamespace(verdict=CONFIG_MISMATCH, time=time, substation=substation)]
             self.assertEqual(self.list_alarm_symptoms("config_mismatch"), expected)
 
+    def test_failure_explains_an_overflow_only_for_60_seconds(self) -> None:
+        symptoms = {"the alarm capacity_exceeded for west"}
+        self.assertEqual(self.list_alarm_symptoms("capacity_exceeded"), symptoms)
+        for span, expected in (((0, 5 * INCEPTION), symptoms), ((19 * INCEPTION, NEVER), symptoms),
+                               ((0, 7 * INCEPTION), set())):
+            self.history.failure_spans = [span]
+            self.assertEqual(self.list_alarm_symptoms("capacity_exceeded"), expected)
+
     def test_area_order_explains_no_inhibition_of_a_tie_breaker(self) -> None:
         line = self.history.zones[0]
         line.kind, line.terminals = 0, line.breakers

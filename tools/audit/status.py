@@ -16,7 +16,7 @@ MAX_ORDER_LIST_AGE = 250 * MILLISECOND
 # The time until the next write, the detection time of a stalled disk, and the snapshot and polling intervals.
 ALARM_TIME = 1200 * MILLISECOND
 MAX_DATAGRAM_AGE = 1000 * MILLISECOND
-# A rejected command raises `config_mismatch` at its substation for this time.
+# A rejected command raises `config_mismatch` at its substation for this time, and an overflow `capacity_exceeded`.
 ALARM_HOLD_TIME = 60_000 * MILLISECOND
 RECOVERY_TIME = 2000 * MILLISECOND
 MAX_LINGERING_STATUS_COUNT = 4
@@ -25,7 +25,7 @@ WARNINGS = {"clock_offset", "clock_unsynchronized", "disk_low", "capacity_exceed
 ROLLOUT_REASONS = {"rollout_awaits_files", "rollout_awaits_commit"}
 INHIBITIONS = {"operator_block", "shadow_mode", *ROLLOUT_REASONS}
 # These last beyond their cause, or have one that is no failure of the scenario.
-LASTING_ALARMS = {"clock_unsynchronized", "datagrams_rejected", "capacity_exceeded", *INHIBITIONS}
+LASTING_ALARMS = {"clock_unsynchronized", "datagrams_rejected", *INHIBITIONS}
 
 AreaStatus = dict[str, Any]
 
@@ -198,6 +198,9 @@ def is_alarm_explained(history: History, status: Request, alarm: str, name: str)
     """Returns whether the node `name` has a cause for `alarm` that is no present failure of the scenario."""
     if alarm == "network_b_failed":
         return has_slow_second_route(history, name)
+    if alarm == "capacity_exceeded":
+        return overlaps(history.failure_spans, status["started_at"] - ALARM_HOLD_TIME - MAX_STATUS_AGE,
+                        status["ended_at"])
     if alarm == "config_mismatch":
         return bool(history.new_areas) and any(
             entry.verdict == CONFIG_MISMATCH and history.node_names[entry.substation] == name

@@ -62,9 +62,11 @@ class BlockTracker:
             lines |= {line for line in added_lines if free_nodes.intersection(self.line_nodes[line])}
             for line in lines & self.lines.keys():
                 check_condition(self.lines[line].is_bound_by(order), f"line {line} lost the block {order}")
-        for line in removed_lines:
-            if any(set(self.line_nodes[added]) == set(self.line_nodes[line]) for added in added_lines):
-                self.forget_line(line)
+        for added in sorted(added_lines):
+            candidates = [line for line in removed_lines if set(self.line_nodes[line]) == set(self.line_nodes[added])]
+            if candidates:
+                removed_lines.remove(min(candidates))
+                self.forget_line(min(candidates))
         self.check_new_blocks(self.breakers.values())
         self.check_new_blocks(self.lines.values())
         for device, breaker in self.breakers.items():
