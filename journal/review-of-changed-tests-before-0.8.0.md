@@ -1,7 +1,7 @@
 # Review of the changed tests before 0.8.0
 
 By an independent reviewer (a model) that wrote none of the changes. It read the changes to existing tests, the checker, the audit and `tools/mutants.toml` since commit 5b6d68d6, including work that had not yet been merged.
-It compiled and ran nothing, so each case below follows from the code and was not reproduced. The authors were told of each; this entry does not record their repairs.
+It compiled and ran nothing, so each case below follows from the code and was not reproduced. The authors were told of each; the last section lists some of the repairs.
 
 ## Weakened
 
@@ -40,3 +40,19 @@ It accepts `operator_block` and `shadow_mode` without an order, and the verdict 
 | `BlockOfABreakerWithANewIdOutlastsAnAbort`, `BusAppliesThePickupOfTheMasters`, `HandoverTogglesNoZoneButALostHolderDoes` | Their expectations are as exact |
 | The other rules of the checker and the audit, and the two mutants | Exemptions became narrower, and the mutants follow moved code |
 | The other expected failures that became ordinary tests | Each asserts its former target |
+
+## Repairs
+
+By the author of the checker's rules for wrong clocks. The reviewer has not read them.
+
+| Rule | Repair | Test |
+|---|---|---|
+| `continues_earlier_term` | The master's clock must have had no backward step since its last claim of that epoch | `ClaimTimes.TermDoesNotContinueAcrossABackwardStep` |
+| `is_of_other_fault` | The window must have two separate demands | `RepeatedTick.OnlyASecondFaultExcusesTheDeadlinesOfAWindow` |
+| `find_open_end_fault_terminal` | Unchanged, but it now has a planted test | `BreakerSetTest.OnlyAnOpenBreakerLeavesTheOthersToItsFailureStage` |
+| `RecoveryCheck` | `operator_block` and `shadow_mode` each need such an order in the scenario. Its other exemptions are as wide as before | No planted test |
+| `capacity_exceeded` in the audit | It needs a failure in the preceding 60 s | `test_failure_explains_an_overflow_only_for_60_seconds` |
+| `forget_line` | Each added line stands for one removed line with its ends | No planted test. Seeds 31146, 32258, 32259 and 33083 pass with `--sequences 1 --revisions 6` |
+
+`RecoveryCheck` also has one new exemption. The bus zone of a double busbar answers dry runs with `position_unproven`, by design, while a coupler is closed whose CT has one core.
+The check reads the coupler's position and cores from the simulator (`RecoveryCheck.AcceptsUnprovenPositionsAtAClosedCouplerWithOneCore`).
