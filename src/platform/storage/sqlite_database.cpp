@@ -149,8 +149,10 @@ void SqliteDatabase::copy_database(const std::filesystem::path& file) {
 
 SqliteStatement::SqliteStatement(const SqliteDatabase& database, const std::string& sql) {
   sqlite3_stmt* handle = nullptr;
-  check_result(database.get_handle(), sqlite3_prepare_v2(database.get_handle(), sql.c_str(), -1, &handle, nullptr));
+  const int result = sqlite3_prepare_v2(database.get_handle(), sql.c_str(), -1, &handle, nullptr);
+  // check_result() can throw after a success, and a statement that is not finalized keeps its connection open.
   handle_.reset(handle);
+  check_result(database.get_handle(), result);
 }
 
 std::uint64_t SqliteStatement::get_integer(int column) const {

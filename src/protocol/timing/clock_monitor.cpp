@@ -25,6 +25,10 @@ constexpr std::size_t kMaxRequiredReports = 3;
 /// The kernel raises its error by this much each second, until the time daemon's next update.
 constexpr Duration kErrorGrowthPerSecond = 500us;
 constexpr std::chrono::seconds kMaxUpdateInterval = 64s;
+/// A time daemon lengthens its interval and discards samples, so it counts as dead only after this many intervals.
+constexpr int kMissedUpdateCount = 8;
+/// Applies until the first update. By default, chrony and ntpd poll a server at least every 1,024 s.
+constexpr std::chrono::seconds kFirstUpdateTimeout = 2048s;
 constexpr Duration kMaxHoldoverDuration = 60s;
 /// Bounds the drift of an oscillator that keeps the time daemon's last frequency correction.
 constexpr int kHoldoverDriftPpm = 15;
@@ -86,11 +90,18 @@ bool ClockMonitor::detect_fault(const ClockReading& clock) {
 void ClockMonitor::update_synchronization(const ClockReading& previous) {
   if (last_reading_.max_error < previous.max_error) {
     updated_error_ = last_reading_.max_error;
+    // An unsynchronized kernel reports its largest error at once.
+    if (previous.is_synchronized) {
+      largest_error_growth_ = std::max(largest_error_growth_.value_or(Duration{}), previous.max_error - updated_error_);
+    }
   }
+  const Duration growth_limit = largest_error_growth_
+                                    ? std::max(kErrorGrowthPerSecond * (kMaxUpdateInterval.count() + 1),
+                                               kMissedUpdateCount * *largest_error_growth_)
+                                    : kErrorGrowthPerSecond * kFirstUpdateTimeout.count();
   // A clock that was not accurate at its last update relies on its peers, like one that was never synchronized.
   const bool have_updates_ended =
-      updated_error_ <= error_bound_ + kErrorGrowthPerSecond &&
-      last_reading_.max_error - updated_error_ > kErrorGrowthPerSecond * (kMaxUpdateInterval.count() + 1);
+      updated_error_ <= error_bound_ + kErrorGrowthPerSecond && last_reading_.max_error - updated_error_ > growth_limit;
   is_synchronized_ = last_reading_.is_synchronized && !have_updates_ended;
 }
 

@@ -107,6 +107,8 @@ class ClockMonitor {
   Duration majority_offset_{};
   /// ClockReading::max_error at the start, or when the time daemon last lowered it.
   Duration updated_error_;
+  /// The most that it has grown between two updates, which shows the time daemon's longest interval.
+  std::optional<Duration> largest_error_growth_;
   bool is_synchronized_ = true;
   bool is_good_ = false;
   bool is_approximately_right_ = false;

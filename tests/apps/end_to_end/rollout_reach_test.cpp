@@ -177,8 +177,10 @@ TEST_F(RolloutReachTest, CommitFromASnapshotKeepsABlockThatWasSavedSince) {
   restart_nodes();
   run_step("commit");
   ASSERT_TRUE(wait_until([&] { return read_zone_inhibition("L4") != "rollout_awaits_commit"; }));
-  EXPECT_THAT(read_zone_inhibition("L4"),
-              has_known_bug("a commit from a snapshot misses a later saved block", "operator_block", ""));
+  // A dry run from before the commit can add `operator_block` for a moment.
+  std::string inhibition;
+  wait_until([&] { return (inhibition = read_zone_inhibition("L4")).empty(); });
+  EXPECT_THAT(inhibition, has_known_bug("a commit from a snapshot misses a later saved block", "operator_block", ""));
 }
 
 TEST_F(RolloutReachTest, AddedLineTakesTheBlockOfARemovedOneWhoseAreaWasMergedAway) {

@@ -317,6 +317,9 @@ TEST_F(ClockMonitorTest, HoldoverStartsWhenTheKernelsErrorShowsNoUpdates) {
       run_for(1s);
     }
   };
+  run_without_updates(8);
+  max_error -= 8 * 500us;
+  run_for(1s);
   run_without_updates(65);
   EXPECT_FALSE(has_alarm(Alarm::clock_holdover));
   run_without_updates(2);
@@ -327,6 +330,19 @@ TEST_F(ClockMonitorTest, HoldoverStartsWhenTheKernelsErrorShowsNoUpdates) {
   run_for(1s);
   EXPECT_TRUE(node.is_good());
   EXPECT_FALSE(has_alarm(Alarm::clock_holdover));
+}
+
+TEST_F(ClockMonitorTest, DaemonThatLengthensItsIntervalStartsNoHoldover) {
+  for (const int interval_seconds : {200, 64, 128, 256, 512}) {
+    for (int second = 0; second < interval_seconds; ++second) {
+      max_error += 500us;
+      run_for(1s);
+    }
+    EXPECT_TRUE(node.is_good()) << interval_seconds;
+    EXPECT_FALSE(has_alarm(Alarm::clock_holdover)) << interval_seconds;
+    max_error = 20us;
+    run_for(1s);
+  }
 }
 
 TEST_F(ClockMonitorTest, ClockThatWasNeverAccurateHasNoHoldoverBetweenRareUpdates) {

@@ -28,6 +28,27 @@ void expect_known_alignment_refusal(std::string_view issue, const SimulatedRun& 
   EXPECT_THAT(fault.outcome, has_known_bug(issue, FaultOutcome::on_time, FaultOutcome::refused));
 }
 
+// See journal/bugs/restarted-substation-rejects-relayed-commands.md.
+TEST(KnownMisses, RestartedSubstationExecutesTheRelayedCommandOfALoneMaster) {
+  const SimulatedRun run = simulate_checked_scenario(R"(
+seed = 1
+duration_ms = 3000
+grid.substations = 8
+network.delay_ms = [2, 4]
+event = [{at_ms = 100, action = "cut", target = "area0-standby", peer = "s0001", one_way = true},
+         {at_ms = 200, action = "kill", target = "s0001"},
+         {at_ms = 300, action = "restart", target = "s0001"},
+         {at_ms = 1500, action = "kill", target = "area0-primary"},
+         {at_ms = 2700, action = "fault", type = "abc", element_name = "bus s0001 138kV"}]
+)");
+  const FaultReport& fault = run.report.faults.at(0);
+  if (fault.outcome != FaultOutcome::on_time) {
+    EXPECT_EQ(fault.rejection, Verdict::unproven_epoch);
+  }
+  EXPECT_THAT(fault.outcome, has_known_bug("a restarted substation rejects a lone master's relayed commands",
+                                           FaultOutcome::on_time, FaultOutcome::late));
+}
+
 TEST(PeerGrant, HolderStallsBrieflyBesideAFailedStandby) {
   constexpr std::string_view kScenario = R"(
 seed = 1
