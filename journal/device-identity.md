@@ -75,3 +75,5 @@ Most of those refusals were not ambiguous. A branch could not be renamed while i
 Such a rename is still refused if a removed branch had that name, because the name is what links the old id to the new one.
 
 A dry run of a revision of 1,400 mixed substations took 4.0 to 6.4 s, and 5.5 s in 0.7.0, in three alternating runs on a busy host.
+
+With six revisions in each sequence, the seeds from 31000 on the planner of e5a5b4db found [one error of the planner, and one of the oracle in four seeds](bugs/new-bus-inherited-an-override-without-a-bay.md). That was 2,250 of the 5,000 sequences that were aimed for; 1.2% of the revisions were refused.

@@ -4,6 +4,7 @@
 #include "operations/monitor/trace_export.hpp"
 #include "operations/monitoring/logged_area.hpp"
 #include "protection/rule/config_hash.hpp"
+#include "support/expected_failure.hpp"
 
 namespace wabp {
 namespace {
@@ -98,6 +99,19 @@ TEST_F(History, RefusalIsHiddenUntilItIsFinal) {
   const OrderedJson faults = list_faults();
   EXPECT_EQ(faults[0]["id"], "7-1-900");
   EXPECT_TRUE(faults.size() == 1 || std::chrono::system_clock::now() >= pending.time);
+}
+
+// See journal/bugs/pending-refusal-is-hidden-in-a-complete-answer.md.
+TEST_F(History, PendingRefusalIsListedOnceItsSubstationsCoverageHasPassedIt) {
+  RefusalEntry pending = make_refusal_entry(kSubstation, 100);
+  pending.refusal.reason = RefusalReason::no_holder;
+  pending.time = std::chrono::system_clock::now() + 5s;
+  write_logs({.entries = {pending, CoverageEntry{kSubstation, {}, Tick{300ms}, {{kSubstation, Tick{}}}}}}, {});
+  const std::size_t row_count = list_faults().size();
+  if (std::chrono::system_clock::now() >= pending.time) {
+    GTEST_SKIP() << "the host stalled until the refusal was final";
+  }
+  EXPECT_THAT(row_count, has_known_bug("a substation's coverage passes its hidden refusal", 1, 0));
 }
 
 TEST_F(History, RefusalsOfOneFaultAreOneRow) {
