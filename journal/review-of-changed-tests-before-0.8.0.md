@@ -56,3 +56,6 @@ By the author of the checker's rules for wrong clocks. The reviewer has not read
 
 `RecoveryCheck` also has one new exemption. The bus zone of a double busbar answers dry runs with `position_unproven`, by design, while a coupler is closed whose CT has one core.
 The check reads the coupler's position and cores from the simulator (`RecoveryCheck.AcceptsUnprovenPositionsAtAClosedCouplerWithOneCore`).
+
+The search for a replaced key's orders [was undone](log-summary.md). The seed's 10 ms are an expected failure again, the released refusals' values are pinned, and the audit's moved zones and second route are narrowed as proposed.
+`find_times_of_crashed_master` is not yet narrowed, and the gap that it excuses has no expected-failure test.
