@@ -90,8 +90,8 @@ bool ClockMonitor::detect_fault(const ClockReading& clock) {
 void ClockMonitor::update_synchronization(const ClockReading& previous) {
   if (last_reading_.max_error < previous.max_error) {
     updated_error_ = last_reading_.max_error;
-    // An unsynchronized kernel reports its largest error at once.
-    if (previous.is_synchronized) {
+    // The error of an unsynchronized kernel is unbounded, and shows no interval.
+    if (previous.max_error != Duration::max()) {
       largest_error_growth_ = std::max(largest_error_growth_.value_or(Duration{}), previous.max_error - updated_error_);
     }
   }
